@@ -141,6 +141,7 @@ func TestCoordinatorsComeTogetherBeforeTheRunHasARecipe(t *testing.T) {
 	join := "--join=" + testkit.Must(swarmweave(t, dir, "invite", "--dir=first", "--coordinator"))
 	start(t, dir, "first", "coordinator")
 	start(t, dir, "second", "coordinator", "--address="+second, join)
+	start(t, dir, "third", "coordinator", "--address="+testkit.CoordinatorAddress(t), join)
 	if printed := eventuallyPrints(t, dir, "is standing by", "status", "--dir=second"); !strings.Contains(printed, "waits for its first trainer") {
 		t.Errorf("status does not say what the run waits for:\n%s", printed)
 	}

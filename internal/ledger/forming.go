@@ -23,13 +23,15 @@ var (
 	errOutgrown = errors.New("this disk is from before the other coordinators joined")
 )
 
-// madeFor returns the number of coordinators with which the run was created or restored.
-func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
-	err = whileRunning(ctx, server, func(ctx context.Context) error {
-		settings, err := records.ReadSettings(func(key string) ([]byte, error) {
+// readOwn lets read look up keys in a member's own database.
+func (rep *replica) readOwn(ctx context.Context, server *etcdserver.EtcdServer, read func(get func(key string) ([]byte, error)) error) error {
+	return whileRunning(ctx, server, func(ctx context.Context) error {
+		return read(func(key string) ([]byte, error) {
 			found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
-			if err != nil || len(found.Kvs) == 0 {
-				return nil, errors.Join(errors.New("cannot read the run's settings"), err)
+			if err != nil {
+				return nil, fmt.Errorf("cannot read the run's %s: %w", key, err)
+			} else if len(found.Kvs) == 0 {
+				return nil, fmt.Errorf("cannot read the run's %s: %w", key, records.ErrNoRecord)
 			}
 			value, err := integrity.Unseal(found.Kvs[0])
 			if err = damaged("the database", err); err != nil {
@@ -37,7 +39,27 @@ func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) 
 			}
 			return value, err
 		})
+	})
+}
+
+// madeFor returns the number of coordinators with which the run was created or restored.
+func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
+	err = rep.readOwn(ctx, server, func(get func(string) ([]byte, error)) error {
+		settings, err := records.ReadSettings(get)
 		count = max(1, int(settings.GetCoordinators()))
+		return err
+	})
+	return count, err
+}
+
+// votersNeeded is a majority once the run has begun. Until then it is so many that the rest and the founder's first disk are none.
+func (rep *replica) votersNeeded(ctx context.Context, server *etcdserver.EtcdServer, wanted int) (count int, err error) {
+	count = wanted/2 + 1
+	err = rep.readOwn(ctx, server, func(get func(string) ([]byte, error)) error {
+		isNew, err := records.IsAsFounded(get)
+		if isNew {
+			count = min(wanted, wanted+2-count)
+		}
 		return err
 	})
 	return count, err
@@ -46,8 +68,12 @@ func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) 
 // checkFormed says why a member that has caught up may not answer yet, or is nil.
 func (rep *replica) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) error {
 	wanted, err := rep.madeFor(ctx, server)
+	if err != nil {
+		return err
+	}
+	needed, err := rep.votersNeeded(ctx, server, wanted)
 	own := reportRunning(server, rep.from)
-	if err != nil || len(own.Voters) > wanted/2 {
+	if err != nil || len(own.Voters) >= needed {
 		return err
 	}
 	if err := pause(ctx, announceInterval); err != nil { // Asking more often would slow those who are joining.
@@ -65,8 +91,8 @@ func (rep *replica) checkFormed(ctx context.Context, server *etcdserver.EtcdServ
 			return errOutgrown
 		}
 	}
-	return fmt.Errorf("%d of the run's %d coordinators have joined, and it serves nobody until most have: start the others, "+
-		"with the token from `swarmweave invite --coordinator` if they are new", len(own.Voters), wanted)
+	return fmt.Errorf("%d of the run's %d coordinators have joined, and it serves nobody until %d have: start the others, "+
+		"with the token from `swarmweave invite --coordinator` if they are new", len(own.Voters), wanted, needed)
 }
 
 // summonFormer calls the backup's coordinators while a restored run lacks some. Their tokens may name none that is left.

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"errors"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
@@ -33,5 +36,32 @@ func TestAFounderIsNotOutgrownByItsOwnJoiner(t *testing.T) {
 	reportTwoVoters(own.Cluster)
 	if outgrown() {
 		t.Error("it would stop, and leave its learners without a leader")
+	}
+}
+
+func TestARestoredRunBeginsOnlyWithAllThree(t *testing.T) {
+	t.Parallel()
+	old, founder, backup := newRun(t, 1), newNode(t, ""), filepath.Join(t.TempDir(), "backup.zip")
+	_, _, term := lead(old)
+	commit(t, term, 0, 3)
+	testkit.Must(Backup(within(t, longWait), old[0].config.Dir, backup))
+	old[0].kill()
+	testkit.Check(t, Restore(backup, founder.config.Dir, founder.config.Address, 3))
+	token := testkit.Must(ReadToken(founder.config.Dir)).Encode()
+	all := []*node{founder, newNode(t, token), newNode(t, token)}
+	wantNoRunOf(t, founder, all[1])
+	open(all...)
+	wantSteps(t, 3, all...)
+}
+
+func wantNoRunOf(t *testing.T, founder, other *node) {
+	t.Helper()
+	founder.begin()
+	other.begin()
+	eventually(t, "it admitted", func() bool {
+		return slices.Contains(testkit.Must(ReadToken(founder.config.Dir)).Coordinators, other.config.Address)
+	})
+	if time.Sleep(stallLimit); len(founder.opened)+len(other.opened) > 0 {
+		t.Fatal("two of three have begun the run")
 	}
 }

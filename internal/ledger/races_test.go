@@ -145,6 +145,11 @@ func steadfastPair(t *testing.T) (leader, follower *replica) {
 	founder, settings := newNode(t, ""), testSettings()
 	settings.Coordinators = 3
 	testkit.Check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	founder.config.Force = true // once, so that the run has begun, and two will do
+	open(founder)
+	testkit.Check(t, founder.Pardon(within(t, longWait), time.Now()))
+	founder.kill()
+	founder.config.Force = false
 	leader, follower = steadfast(founder), steadfast(newNode(t, testkit.Must(ReadToken(founder.config.Dir)).Encode()))
 	startUnheard(t, leader)
 	elect(t, leader)

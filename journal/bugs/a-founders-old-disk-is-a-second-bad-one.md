@@ -1,11 +1,15 @@
-# The first coordinator's old disk is believed while it is alone
+# The first coordinator's old disk was believed while it was alone
 
-**Open.** LOSS
+**Fixed.** LOSS
 
 **Found by** a model reading [the project's records](../06-the-ledger.md) (K4).
 
-**How it shows.** Two of three coordinators have joined, and commit. The second goes down, and the first comes back on an image from when it was alone. The third then joins it, and they go on with no receipts.
+**How it showed.** Two of three coordinators had joined, and committed. The second went down, and the first came back on an image from when it was alone. The third then joined it, and they went on with no receipts.
 
-**Not tried yet.** Commit no step of a run for three until all three have joined. The first steps would wait for that.
+**Cause.** A majority could begin a run, so one founder could begin it twice.
 
-**Test.** `TestAFoundersOldDiskLosesNoReceipt` is expected to fail.
+**Fix.** A run that was created or restored begins only once all of three, or four of five, have joined. Two such beginnings share a second disk. From its first term on, a majority does as before.
+
+**Test.** `TestAFoundersOldDiskLosesNoReceipt`.
+
+**Cost.** With two machines of three, a run begins only after one start with `--force`.

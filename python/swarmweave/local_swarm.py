@@ -53,6 +53,8 @@ class LocalSwarm:
             daemon.run("init", dir=first, address=address, values=values, coordinators=coordinators, **settings)
             for index in range(coordinators):
                 self._add_coordinator(index)
+            if coordinators > 1:
+                self._find(lambda status: status["leading"] and status["voters"] == coordinators, "all to vote")
             self.invite = daemon.run("invite", dir=first)
             self._cleanup = self._cleanup.pop_all()
 
@@ -106,8 +108,6 @@ class LocalSwarm:
             joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": reserve_address(self._cleanup)}
         self.coordinators.append(Daemon("coordinator", folder.with_suffix(".log"), joining, dir=folder))
         self._cleanup.callback(self.coordinators[-1].kill)
-        if index > 0:
-            self._find(lambda status: status["leading"] and status["voters"] > index, f"coordinator {index} to vote")
 
     def _find(self, wanted: Callable[[Any], bool], what: str, path: str = "/status") -> int:
         deadline = time.monotonic() + PATIENCE_S

@@ -20,6 +20,8 @@ const (
 	dealtKey    = "dealt"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"
+	// foundedKey holds the epoch with which the run was last restored.
+	foundedKey = "founded"
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 

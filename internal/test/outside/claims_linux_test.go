@@ -95,6 +95,7 @@ func TestLostFirstWeightsAreReplacedThroughAnyCoordinator(t *testing.T) {
 	s.pin = testkit.Must(identity.ParseInvite(s.invite)).Pin
 	addresses := []string{s.address, testkit.CoordinatorAddress(t)}
 	second := s.start((*exec.Cmd).Start, "coordinator", "--dir=second", "--address="+addresses[1], "--join="+s.say("invite", "--dir=run", "--coordinator"))
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=third", "--address="+testkit.CoordinatorAddress(t), "--join="+s.say("invite", "--dir=run", "--coordinator"))
 	second.awaitLine(t, "msg=serving")
 	s.coordinator.awaitLine(t, "msg=serving")
 	s.key = s.enrol("ada")

@@ -36,6 +36,8 @@ func TestARestartedPeerFindsCoordinatorsThatItsInviteDoesNotName(t *testing.T) {
 	token := s.say("invite", "--dir=run", "--coordinator")
 	for _, dir := range []string{"second", "third"} {
 		s.start((*exec.Cmd).Start, "coordinator", "--dir="+dir, "--address="+testkit.CoordinatorAddress(t), "--join="+token)
+	}
+	for _, dir := range []string{"second", "third"} {
 		testkit.Eventually(t, "it vote", func() bool {
 			_, err := os.Stat(filepath.Join(s.dir, dir, "coordinator.sock"))
 			return err == nil

@@ -1,0 +1,16 @@
+package records
+
+import "errors"
+
+// IsAsFounded reports whether nobody has conducted the run, or forced it, since it was created or restored.
+func IsAsFounded(get func(key string) ([]byte, error)) (bool, error) {
+	var epochs []uint64
+	for _, key := range []string{epochKey, foundedKey} {
+		stored, err := get(key)
+		if err != nil && !errors.Is(err, ErrNoRecord) {
+			return false, err
+		}
+		epochs = append(epochs, numberIn(stored))
+	}
+	return epochs[0] == epochs[1], nil
+}
