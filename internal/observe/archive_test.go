@@ -28,6 +28,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		{stage(&pb.ArchiveGlance_Stage{NewestStep: 2, Disagreeing: []string{"ada", "bo"}, Difference: "w"}), "", "no checkpoint since step 2, as the computations of ada and bo have differed (w)"},
 		{stage(&pb.ArchiveGlance_Stage{Failing: []string{"bo"}}), "", "as bo did not give one in time"},
 		{stage(&pb.ArchiveGlance_Stage{UnauditedStep: 3, IndependentStep: 1, HeldSteps: []uint64{1, 3}}), "", "rests on volunteers. It keeps its own of step 1. If you do not trust them, go back with `swarmweave rewind --to 1`"},
+		{stage(&pb.ArchiveGlance_Stage{UnauditedStep: 3}), "", "start it with `--trust-step 3`"},
 		{stage(&pb.ArchiveGlance_Stage{Objection: &pb.Verdict{Compared: &pb.Snapshot{Step: 3}}}), "", "another state of stage 0 after step 3"},
 		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, AcceptableStep: 4}}}, "", "checkpoint of step 4 since, which nothing can check"},
 		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{Waiver: &pb.Waiver{}, Unread: []string{"ada"}}}}, "", "may still be in files that ada cannot read"},

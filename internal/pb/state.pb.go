@@ -851,8 +851,10 @@ type Footing struct {
 	Begun    bool `protobuf:"varint,741,opt,name=begun,proto3" json:"begun,omitempty"`
 	// The last checkpoint of others that it has found like its own state, be that settled or not.
 	Audited *Snapshot `protobuf:"bytes,742,opt,name=audited,proto3" json:"audited,omitempty"`
-	// The step of the first that it has had to go on from once it had begun, unless the organiser trusts that, or 0.
-	MissedStep    uint64 `protobuf:"varint,743,opt,name=missed_step,json=missedStep,proto3" json:"missed_step,omitempty"`
+	// The step of the first that it has had to go on from, unless the organiser trusts that, or 0.
+	MissedStep uint64 `protobuf:"varint,743,opt,name=missed_step,json=missedStep,proto3" json:"missed_step,omitempty"`
+	// It has run without a script, and none has begun since. So the organiser has taken the volunteers' word so far.
+	OnlyStored    bool `protobuf:"varint,744,opt,name=only_stored,json=onlyStored,proto3" json:"only_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +936,13 @@ func (x *Footing) GetMissedStep() uint64 {
 		return x.MissedStep
 	}
 	return 0
+}
+
+func (x *Footing) GetOnlyStored() bool {
+	if x != nil {
+		return x.OnlyStored
+	}
+	return false
 }
 
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
@@ -1741,7 +1750,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
 	"\x03own\x18\x05 \x01(\bR\x03own\x12&\n" +
-	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\x90\x02\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xb2\x02\n" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
@@ -1750,7 +1759,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05begun\x18\xe5\x05 \x01(\bR\x05begun\x122\n" +
 	"\aaudited\x18\xe6\x05 \x01(\v2\x17.swarmweave.v1.SnapshotR\aaudited\x12 \n" +
 	"\vmissed_step\x18\xe7\x05 \x01(\x04R\n" +
-	"missedStep\"\xe2\t\n" +
+	"missedStep\x12 \n" +
+	"\vonly_stored\x18\xe8\x05 \x01(\bR\n" +
+	"onlyStored\"\xe2\t\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +

@@ -1,11 +1,16 @@
-# An archive that starts late trusts the checkpoint that it finds
+# An archive that started late trusted the checkpoint that it found
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model reading [the project's records](run-ends-before-the-archive-has-audited.md) (K31).
 
-**How it shows.** It goes on from the volunteers' checkpoint, so an earlier error reaches its exports with only a note.
+**How it showed.** It went on from the volunteers' checkpoint, so an earlier error reached its exports with only a note.
 
-**Not tried yet.** Demand `--trust-step` there too, as after a gap.
+**Cause.** Only a gap after its script had begun counted as a missed audit.
 
-**Test.** `TestALateArchiveDoesNotPassOffWhatItFindsAsAudited` is expected to fail.
+**Fix.** The steps before it count as one too: `export` and the schedule fail until the organiser gives `--step` or `--trust-step`, which `status` names. They cannot be audited, as their results are gone.
+An archive that had run without a script needs no word, as it was exporting those very checkpoints by the organiser's choice.
+
+**Test.** `TestALateArchiveDoesNotPassOffWhatItFindsAsAudited`.
+
+**Cost.** One restart of an archive that joins a run with its script, once the first results are gone.

@@ -100,18 +100,27 @@ func TestOnlyAnOlderReleasesStepIsComparedByItsTensors(t *testing.T) {
 }
 
 func TestALateArchiveDoesNotPassOffWhatItFindsAsAudited(t *testing.T) {
-	testkit.KnownBug(t, "a-late-archive-audits-nothing-earlier", "it would export the volunteers' word")
-	r := newRig(t, true)
-	r.advice.Custodian = true
-	r.commit(66)
-	r.lose(1)
-	r.name(48)
-	r.name(64)
-	_ = r.tryToCatchUp() // it may first say that it is stuck
-	if r.at.GetStep() < 48 {
-		t.Fatalf("it stands at %v", r.at)
-	}
-	if !r.LacksAudit(48) && !r.LacksAudit(64) {
-		t.Error("it would export the volunteers' word")
+	for _, hadNoScript := range []bool{false, true} {
+		r := newRig(t, true)
+		r.advice.Custodian, r.mandate.HasScript = true, !hadNoScript
+		r.restartArchive()
+		r.commit(66)
+		r.lose(1)
+		r.name(48)
+		r.name(64)
+		r.mandate.HasScript = true
+		r.restartArchive()
+		_ = r.tryToCatchUp() // it may first say that it is stuck
+		if r.at.GetStep() < 48 {
+			t.Fatalf("it stands at %v", r.at)
+		}
+		if exports := !r.LacksAudit(48) && !r.LacksAudit(64); exports != hadNoScript {
+			t.Errorf("it would export the volunteers' word: %v, on the footing %v", exports, r.footing)
+		}
+		r.mandate.TrustedStep = 64
+		r.restartArchive()
+		if r.catchUp(); r.LacksAudit(64) {
+			t.Errorf("the organiser's word leaves the footing %v", r.footing)
+		}
 	}
 }

@@ -47,7 +47,8 @@ func (r *Replica) refoot(change func(*pb.Footing)) error {
 	change(next)
 	next.Begun = next.Begun && f.mandate.HasScript
 	next.Promised = next.Begun || f.mandate.HasScript && !f.mandate.IsRefused
-	if !next.Begun || next.MissedStep <= f.mandate.TrustedStep {
+	next.OnlyStored = !f.mandate.HasScript || next.OnlyStored && !next.Begun
+	if !f.mandate.HasScript || next.MissedStep <= f.mandate.TrustedStep {
 		next.MissedStep = 0
 	}
 	if proto.Equal(next, last) {
@@ -76,7 +77,7 @@ func (r *Replica) restOn(file *shelf.Item) error {
 		if next.UnauditedStep = cmp.Or(next.UnauditedStep, n.GetUnauditedStep()); file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
 			return
 		}
-		if next.Begun && !wasChosen && !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
+		if !next.OnlyStored && !wasChosen && !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
 			next.MissedStep = cmp.Or(next.MissedStep, file.Step)
 		}
 		next.Trusted, next.UnauditedStep = file.Snapshot, cmp.Or(next.UnauditedStep, file.Step)
