@@ -40,7 +40,7 @@ func (f *folder) refound(database io.Reader, coordinators uint32, adapt func(rec
 		if generation > lastGeneration {
 			err = errors.New("this machine's clock is far in the future: set it")
 		}
-		return generation, cmp.Or(err, adapt(d))
+		return generation, cmp.Or(err, records.NoteFounding(d), adapt(d))
 	})
 }
 

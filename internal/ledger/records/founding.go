@@ -14,3 +14,10 @@ func IsAsFounded(get func(key string) ([]byte, error)) (bool, error) {
 	}
 	return epochs[0] == epochs[1], nil
 }
+
+// NoteFounding comes once a restored ledger has its epoch.
+func NoteFounding(database Database) error {
+	epoch, err := database.Get(epochKey)
+	database.Put(foundedKey, string(epoch))
+	return err
+}
