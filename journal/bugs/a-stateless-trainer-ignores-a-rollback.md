@@ -1,13 +1,17 @@
-# A trainer that names no state may ignore a rollback
+# A trainer that named no state could ignore a rollback
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a review (K34).
 
-**How it showed.** After a rollback, `--force` or `restore`, its gradients count though they may be of lost weights.
+**How it showed.** After a rollback or a rewind, its gradients counted though they were of weights that had been given up.
 
 **Cause.** [Nobody sees its weights](lost-weights-go-on.md), and one that has reloaded sends the same messages.
 
-**Left to try.** Have it name the last rollback with each hand-in. That would stop documented programs which reload by themselves, so it was not built.
+**Fix.** In a stage that has rolled back, a hand-in with weight and without a `state` is dropped as `bad_input`, unless its trainer has named one since. Only stages with states roll back, so it can catch up.
 
-**Test.** `TestNoGradientOfUnnamedWeightsCountsAfterARollback` is expected to fail.
+**Test.** `TestNoGradientOfUnnamedWeightsCountsAfterARollback`.
+
+**Cost.** A program that reloaded by itself must now send `state` there.
+
+**What no fix can reach.** A run without states may be restored or forced, and has no state to give. Its trainers are stopped with `lost_history`, and the weights on which they are started again are taken on trust.

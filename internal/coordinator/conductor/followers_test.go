@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestALoneMembersStepWaitsForTheVoteOfAFollower(t *testing.T) {
@@ -56,11 +55,12 @@ func TestVolunteersDoNotWinATieByReplayingSoonerThanTheArchive(t *testing.T) {
 }
 
 func TestNoGradientOfUnnamedWeightsCountsAfterARollback(t *testing.T) {
-	testkit.KnownBug(t, "a-stateless-trainer-ignores-a-rollback", "gradients of unnamed weights count")
-	s, one, other := newFaultyPair(t, &pb.Receipt{Step: 5, Plan: 1, Aborted: "rolled back", Rollbacks: []*pb.Rollback{{ToStep: 2, AtStep: 5}}})
-	one.sketch, other.sketch = nil, nil
-	if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) > 0 {
-		t.Error("gradients of unnamed weights count")
+	for _, rollbacks := range [][]*pb.Rollback{nil, {{ToStep: 2, AtStep: 5}}} {
+		s, one, other := newFaultyPair(t, &pb.Receipt{Step: 5, Plan: 1, Aborted: "rolled back", Rollbacks: rollbacks})
+		one.sketch, other.sketch = nil, nil
+		if s.play(scriptedHardEnd, s.holding); (len(s.outcome.GetMembers()) > 0) != (rollbacks == nil) {
+			t.Errorf("after the rollbacks %v, the gradients of unnamed weights give %v", rollbacks, s.outcome)
+		}
 	}
 }
 

@@ -158,6 +158,8 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_SILENT, "it restarted during the round")
 	case h.GetRefused() != "":
 		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "%.200s", h.Refused)
+	case h.GetWeight() > 0 && !h.Trains && seat.mayHaveMissedRollback():
+		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "its stage has rolled back, and it names no state, so its weights may be of steps that were given up: catch up, and send `state`")
 	case seat.cutOff != nil:
 		return seat.cutOff
 	case seat.quarantined && (!s.started() || !seat.isMember()):
@@ -173,6 +175,12 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "no trainer has used it yet; it counts from its first hand-in that can still arrive in time")
 	}
 	return nil
+}
+
+// mayHaveMissedRollback is false once the trainer has named a state from after its stage's last.
+func (s *seat) mayHaveMissedRollback() bool {
+	all := s.stage.last.GetRollbacks()
+	return len(all) > 0 && s.standing().GetTrainer().GetStep() < all[len(all)-1].AtStep
 }
 
 // presumesGone runs the repair ahead of the verdict, where waiting for it would lengthen the round. Nothing
