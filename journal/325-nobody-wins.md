@@ -8,7 +8,7 @@
 
 | Question | Taken | Not taken, by reasoning alone |
 | --- | --- | --- |
-| An archive is unlike the members | It is no candidate, and its audit of their checkpoint pauses the run | Having a volunteer compare each of its files. That would also show errors that no sketch does, but costs a state's download each time, and lets one key block the archive. |
+| An archive is unlike the members | It is no candidate, and its audit of their checkpoint pauses the run | Having a volunteer compare each of its files. That would also show errors that no sketch does, but costs a state's download each time, and lets one key block the archive. [Two now do](350-a-second-for-the-archive.md). |
 | The newest checkpoint awaits its audit | `export` and the schedule fail | Falling back on the last audited one: a script that has died would end the exports unseen. |
 | The word for a missed audit | `archive --trust-step N` | `export --step` alone, which no schedule can give. A flag without a step would also cover the next gap. |
 | A replica cannot replay | It follows and saves, but hands nothing in | Withholding it altogether: it would have no save for the organiser to accept. |

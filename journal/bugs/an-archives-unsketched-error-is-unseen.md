@@ -1,9 +1,17 @@
-# An archive's recurring error that no sketch shows is unseen
+# An archive's recurring error that no sketch showed was unseen
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** the author of [a fix](faulty-archives-weights-become-the-model.md).
 
-**How it shows.** No volunteer compares the archive's file, so the error reaches the model.
+**How it showed.** On real processes, a script that saved other weights than it had sketched made the checkpoint against two sound volunteers. The export had a weight of 679 for 13.
 
-**Test.** None.
+**Cause.** Nobody but the archive compared its file.
+
+**Fix.** [One of two members must second it](../350-a-second-for-the-archive.md). If both differ, they write the step, and the archive's audit pauses the run.
+
+**Test.** `TestAnArchivesErrorThatNoSketchShowsDoesNotReachTheModel`, `TestAnArchivesFileNeedsOneOfTwoMembersToSecondIt`.
+
+**Cost.** Unless a member has the same bytes, each of the archive's checkpoints waits for a comparison. Two keys in league can pause the run.
+
+**What is left.** Beside fewer than two members that can compare, the archive is [one machine that checks itself](lone-replica-is-believed.md).

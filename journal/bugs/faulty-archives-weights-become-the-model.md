@@ -12,4 +12,4 @@
 
 **Test.** `registrar/disputes_test.go`, `TestVolunteersDoNotWinATieByReplayingSoonerThanTheArchive`.
 
-**Cost.** Volunteers that all err alike now pause the run, where the archive's checkpoint overruled them. An archive's recurring error that no sketch shows is still not seen: no volunteer compares its file.
+**Cost.** Volunteers that all err alike now pause the run, where the archive's checkpoint overruled them.

@@ -60,6 +60,9 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, index int) *pb.Advi
 			a.Check = s.check
 		}
 	}
+	if find(s.seconders, id) != nil && s.file == nil {
+		advice.Appointment.Check = s.proposal
+	}
 	if standing.Finishing {
 		p := find(s.peers, id)
 		advice.Released = p != nil && p.Finishing && s.releases(p)
@@ -97,7 +100,7 @@ func (r *Registrar) Awaits(p *Peer) bool {
 		return false
 	}
 	s := r.stages[p.Stage]
-	return p.isLeaving() || s.isDrawn(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
+	return p.isLeaving() || s.isDrawn(p.id()) || find(s.seconders, p.id()) != nil || (s.take != nil && slices.Contains(s.lacking(), p))
 }
 
 // strays are some peers of other stages, those that have moved first. No receipt names one that had only replayed a result.

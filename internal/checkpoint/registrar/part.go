@@ -35,6 +35,9 @@ type part struct {
 	timeouts                int
 	file                    *pb.Checkpoint_File // once it is agreed
 	check, take, bridged    *pb.Source
+	// The seconders compare the proposal, which is an archive's file.
+	seconders []*Peer
+	proposal  *pb.Source
 }
 
 type outcome int
@@ -63,6 +66,7 @@ func (s *stage) advance(now time.Time) outcome {
 	s.begunAt, s.hopedAt = cmp.Or(s.begunAt, now), cmp.Or(s.hopedAt, now)
 	author, checker := find(s.stock, s.author), find(s.stock, s.checker)
 	if author != nil && checker != nil {
+		s.askSeconders(author)
 		if why := s.objection(author, checker); why != "" { // even of one that has just been moved
 			return s.disagree(now, why, author, checker)
 		}
@@ -99,7 +103,7 @@ func (s *stage) outlier(now time.Time) *Peer {
 
 // draw appoints a team, unless it is too soon.
 func (s *stage) draw(now time.Time) {
-	s.team, s.check = team{}, nil
+	s.team, s.check, s.seconders = team{}, nil, nil
 	teams := s.teams(s.step)
 	if len(teams) == 0 {
 		return
@@ -145,6 +149,9 @@ func (s *stage) objection(author, checker *Peer) string {
 	if v := s.verdict(checker, theirs); v != nil && !v.Agrees {
 		return cmp.Or(v.Detail, "the files differ")
 	}
+	if against := s.opinions(false); len(against) == seconders {
+		return cmp.Or(against[0].Detail, "the files differ")
+	}
 	if differ(theirs.GetSketch(), own.GetSketch()) {
 		return "their sketches differ"
 	}
@@ -184,6 +191,9 @@ func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 		return false
 	}
 	if author.Archive && len(s.shownBy(s.step)) == 0 && s.awaitsSaves(now, onceAfter) { // a member may yet oppose it
+		return false
+	}
+	if s.awaitsSecond(now, theirs.Snapshot) {
 		return false
 	}
 	// One machine that has come back with a new key must not agree with its dead one.
@@ -244,6 +254,9 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	}
 	bytes := max(s.stateBytes(), min(theirs.GetSnapshot().GetSizeBytes(), own.GetSnapshot().GetSizeBytes()))
 	limit := s.patience() + transferSlack*moving(bytes, author.Up, checker.Down)
+	for _, p := range s.seconders {
+		limit += transferSlack * moving(bytes, author.Up, p.Down)
+	}
 	if now.Sub(s.since) < limit<<min(s.faults[s.author].count, s.faults[s.checker].count, mostDoublings) {
 		return true
 	}

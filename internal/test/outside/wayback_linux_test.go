@@ -87,6 +87,9 @@ func TestARunGoesBackToItsFirstWeights(t *testing.T) {
 // scriptVariable makes the test's binary a training script. Its value is added to the weights in each step.
 const scriptVariable = "OUTSIDE_TEST_SCRIPT"
 
+// With errorVariable, it saves other weights after step 0 than its sketch shows.
+const errorVariable = "OUTSIDE_TEST_ERROR"
+
 func scriptWith(drift float32) []string {
 	return []string{"env", fmt.Sprint(scriptVariable, "=", drift), testkit.Must(os.Executable()), "-test.v"}
 }
@@ -102,6 +105,9 @@ func runScript(ctx context.Context) error {
 	for err == nil {
 		if err = l.catchUp(ctx, trainer.Client.CatchUp); err != nil {
 			break
+		}
+		if os.Getenv(errorVariable) != "" {
+			l.lie = 666
 		}
 		if reply, refused := l.Average(ctx, l.State.Step+1, input, 1); refused == nil {
 			err = l.heed(ctx, reply)
@@ -153,6 +159,19 @@ func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s.say("resume", "--dir=run")
 	s.archiveSteps(1, eve, mal)
 	s.wantExport(s.step)
+}
+
+// Its script errs twice alike, in what it saves.
+func TestAnArchivesErrorThatNoSketchShowsDoesNotReachTheModel(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.startArchive("0", slices.Insert(scriptWith(0), 1, errorVariable+"=1")...)
+	s.awaitStatus("up to date, at step 0")
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	s.train(3, ada, ben)
+	s.finish(ada, ben)
+	testkit.Eventually(t, "a verdict", func() bool { return s.statusHas("another state of stage 0") || s.statusHas("export would be of step 3") })
+	s.wantExport(3, "--step=3")
+	s.wantRefusal("other weights", "export", "--dir=archive", "model")
 }
 
 func TestAnArchiveWhoseScriptHasAnotherRecipeGoesOnStoring(t *testing.T) {
