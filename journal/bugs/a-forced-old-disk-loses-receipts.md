@@ -6,6 +6,7 @@
 
 **How it shows.** Steps are confirmed on two of three disks. One stays away, and the other comes back old with `--force` or `--up-to-date`. With the third, which lagged, it goes on without them.
 
-**Not tried yet.** The two have no trace of the lost steps. Only a peer's testimony or the absent disk can show them.
+**No fix is possible.** The two disks are just what they would be had those steps never been, and the word exists for that case: the third machine is gone for good. To refuse it here is to refuse it there.
+A peer keeps only its newest testimony, so peers can show the loss but not undo it. After `--up-to-date` they do: it listens for 10 s, and any witness stops the run. To wait for over half of them would leave only `--force` where they have left, which pardons even those that are there.
 
 **Test.** `TestAForcedOldDiskLosesNoReceipt` is expected to fail.

@@ -4,8 +4,10 @@
 
 **Found by** a model reading [the project's records](../40-a-ledger-that-rots.md) (K2).
 
-**How it shows.** A disk that drops its last 100 ms of synced writes leaves a log that looks whole. If no peer that saw those receipts calls, their steps are decided again.
+**How it shows.** A disk that drops its last synced writes leaves a log that looks whole. That is an image of a moment before, so [the rules for those](lone-old-disk-carries-on.md) hold.
+Without a reboot, the coordinator's notes in memory show the loss. After one, it decides nothing until over half of each stage's voters have testified. Steps are decided again only if none of those saw them.
 
-**Not tried yet.** Only a second disk or a witness can tell. Three coordinators have one.
+**No fix is possible** for the rest. In one run the coordinator dies just before it writes a receipt. In another it writes it, tells one member, and loses the write. If that member stays away, every other disk and message is the same in both.
+To wait for every member would stop the first run whenever a volunteer has left for good.
 
-**Test.** None.
+**Test.** `TestAYoungImageWaitsForMostOfEachStage` passes. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail. Both put a whole earlier disk back.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Pass them to a disk with room. To delete them would turn a stall into a loss.
 
-**Test.** None.
+**Test.** `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Let its goodbye free them while no step has committed.
 
-**Test.** None.
+**Test.** `TestARunBeginsThoughTheMakerOfItsFirstWeightsIsGone` is expected to fail.

@@ -253,3 +253,22 @@ func TestAPeerWithAFullDiskStaysAMember(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway(t *testing.T) {
+	t.Parallel()
+	smalldisk.New(t, 1<<20) // or it is skipped
+	testkit.KnownBug(t, "an-absent-trainer-fills-a-small-disk", "the result was on 0 disks")
+	s := newSwarm(t, oneGroup)
+	staying := s.add(2, func(c *peer.Config) { c.Dir = smalldisk.New(t, 10*len(encode(gradient()))+1<<18) })
+	away := s.add(1)[0]
+	s.settle()
+	s.wantAverage(s.handInAll(1, s.volunteers)...)
+	away.stop()
+	for step := uint64(2); step <= 40; step++ {
+		for _, h := range s.handInAll(step, staying) {
+			if <-h.answered; h.err != nil {
+				t.Fatal(h.err)
+			}
+		}
+	}
+}

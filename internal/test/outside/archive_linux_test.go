@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -203,6 +204,31 @@ func TestAPeerThatIsStoppedAsTheArchiveStartsHandsItsStateOver(t *testing.T) {
 	testkit.Check(t, ada.Process.Signal(os.Interrupt))
 	ada.awaitLine(t, "msg=left")
 	s.wantExport(1)
+}
+
+// A sparse file keeps the archive reading for minutes, unless it is cut off.
+func TestALeaverWaitsForAnArchiveThatIsReadingItsFolder(t *testing.T) {
+	const hugeBytes = 1 << 39
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.archiveFirstStep()
+	archive.signal(syscall.SIGTERM)
+	<-archive.exited
+	s.train(2, ada)
+	s.finish(ada)
+	huge := filepath.Join(s.dir, "archive", "deposits", fmt.Sprintf("stage-0-step-1-bytes-%d-%064d-history-0-fetched-1", hugeBytes, 0))
+	testkit.Check(t, os.WriteFile(huge, nil, 0o600))
+	testkit.Check(t, os.Truncate(huge, hugeBytes))
+	s.startArchive("0").awaitLine(t, "others can dial this peer")
+	ada.signal(os.Interrupt)
+	select {
+	case <-ada.exited:
+		t.Fatal("she has left, and the archive has of her last step only", s.archived("*/stage-0-step-3"))
+	case <-time.After(3 * time.Second):
+	}
+	testkit.Check(t, os.Truncate(huge, 0))
+	ada.awaitLine(t, "msg=left")
+	s.awaitExportable()
+	s.wantExport(3)
 }
 
 func TestALateArchiveLetsANewcomerRecomputeALoneFirstReplica(t *testing.T) {

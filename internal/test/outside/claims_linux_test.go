@@ -173,6 +173,16 @@ func TestFirstWeightsOutlastAMakerThatLeavesBeforeTheFirstStep(t *testing.T) {
 	testkit.Check(t, s.begin(s.join("ben", 2), others))
 }
 
+func TestARunBeginsThoughTheMakerOfItsFirstWeightsIsGone(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "no-archive-keeps-the-first-weights", "must revoke")
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")
+	others := s.fixFirstWeightsAndLeave()
+	if err := s.begin(s.join("ben", 2), others); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRevokingTheMakerOfLostFirstWeightsFreesAPeerThatHasGivenUp(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")

@@ -127,7 +127,7 @@ func (s *swarm) start(start func(*exec.Cmd) error, arguments ...string) *process
 	s.Cleanup(func() {
 		p.signal(syscall.SIGKILL)
 		if <-p.exited; s.Failed() {
-			s.Logf("%s:\n%s", arguments[:2], p.logged())
+			fmt.Fprintf(s.Output(), "%s:\n%s", arguments[:2], p.logged()) // no complaint of the test's own
 		}
 	})
 	return p
