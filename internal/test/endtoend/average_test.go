@@ -255,9 +255,8 @@ func TestAPeerWithAFullDiskStaysAMember(t *testing.T) {
 }
 
 func TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway(t *testing.T) {
-	t.Parallel()
 	smalldisk.New(t, 1<<20) // or it is skipped
-	testkit.KnownBug(t, "an-absent-trainer-fills-a-small-disk", "the result was on 0 disks")
+	testkit.KnownBug(t, "an-absent-trainer-fills-a-small-disk", "no member could keep the result")
 	s := newSwarm(t, oneGroup)
 	staying := s.add(2, func(c *peer.Config) { c.Dir = smalldisk.New(t, 10*len(encode(gradient()))+1<<18) })
 	away := s.add(1)[0]
