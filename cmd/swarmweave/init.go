@@ -22,7 +22,7 @@ type initCommand struct {
 	Address      string         `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
 	Weights      string         `type:"path" help:"A safetensors file of first weights, or a folder of them, such as an export. The default is: the first trainer's."`
 	Values       uint64         `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
-	Coordinators uint32         `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
+	Coordinators uint32         `default:"1" help:"How many the run will have: 3 survive a failure. It begins once all of 3, or 4 of 5, have joined. With 1, no other can ever join."`
 	Name         string         `default:"swarmweave" help:"The run's name."`
 	Stages       uint32         `default:"1" help:"The number of pipeline stages."`
 	GroupMin     uint32         `default:"16" help:"The fewest peers for which a stage forms another group."`
