@@ -11,3 +11,6 @@
 
 A member with the same digest seconds it at no cost. Members that have failed since the last checkpoint are not asked, so mute ones delay the archive's file, but cannot keep it out.
 One member alone is not heard: a lone forger beside a sound archive sends the same bytes as a sound member beside a faulty one, and the archive is there to overrule the first.
+
+On 100 seeds from 590000000, each in `states`, `archive`, `lies` and `custody`, the archive made 1,656 files with and without the rule. Disagreements went from 107 to 122, and its objections stayed at 1. The same five seeds fail either way.
+The wait was not timed with a large state, nor was the rule tried between a CPU and GPUs.
