@@ -157,6 +157,13 @@ func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s.wantExport(2, "--step=2")
 	s.rewind(2)
 	s.say("resume", "--dir=run")
+	s.train(1, eve, mal) // with the archive there, neither side wins
+	s.finish(eve, mal)
+	s.coordinator.awaitLine(t, fmt.Sprintf("step=%d difference=", s.step))
+	s.wantRefusal("add --step 2", "export", "--dir=archive", "model")
+	eve.lie, mal.lie = 0, 0
+	s.rewind(2)
+	s.say("resume", "--dir=run")
 	s.archiveSteps(1, eve, mal)
 	s.wantExport(s.step)
 }
