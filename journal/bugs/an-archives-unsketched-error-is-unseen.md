@@ -12,6 +12,6 @@
 
 **Test.** `TestAnArchivesErrorThatNoSketchShowsDoesNotReachTheModel`, `TestAnArchivesFileNeedsOneOfTwoMembersToSecondIt`.
 
-**Cost.** Unless a member has the same bytes, each of the archive's checkpoints waits for a comparison. Two keys in league can pause the run.
+**Cost.** Unless a member has the same bytes, each of the archive's checkpoints waits for a comparison. Two keys in league can pause the run, or have volunteers write a checkpoint within the audit's tolerance.
 
 **What is left.** Beside fewer than two members that can compare, the archive is [one machine that checks itself](lone-replica-is-believed.md).
