@@ -176,7 +176,9 @@ func TestAnArchivesErrorThatNoSketchShowsDoesNotReachTheModel(t *testing.T) {
 	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
 	s.train(3, ada, ben)
 	s.finish(ada, ben)
-	testkit.Eventually(t, "a verdict", func() bool { return s.statusHas("another state of stage 0") || s.statusHas("export would be of step 3") })
+	testkit.Eventually(t, "a verdict", func() bool {
+		return s.statusHas("another state of stage 0") || s.statusHas("export would be of step 3")
+	})
 	s.wantExport(3, "--step=3")
 	s.wantRefusal("other weights", "export", "--dir=archive", "model")
 }
