@@ -40,9 +40,8 @@ type Lag struct {
 	Up, Down float64
 	// Got is the fastest that it has been fetching, or 0 if that has not been seen.
 	Got float64
-	// Supply is 0, or the rate that a stage's one or two members can spare it with overlap. Their links are never idle,
-	// so a fetch that stalls for some seconds shows nothing.
-	Supply float64
+	// MayPause means that its stage can pause between two steps for it, so that no round need wait in vain.
+	MayPause bool
 	// HeadStart is how long it had been able to fetch when the stage's last step began. It may be negative.
 	HeadStart time.Duration
 	Attempts
@@ -80,9 +79,11 @@ func (l Lag) uploadS() float64 {
 // Only members get a result while it is made. So however long the steps wait, a peer comes no nearer than one result,
 // and must fetch that and hand in within one deadline. Estimates can say that it will not, and so can its attempts.
 func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
-	rate := min(l.pace(), cmp.Or(l.Supply, math.Inf(1)))
-	fetchS := benefitOfDoubt * float64(l.ResultBytes) / rate // that benefit is worth one wait, but not the several that a state takes
+	fetchS := benefitOfDoubt * float64(l.ResultBytes) / l.pace() // that benefit is worth one wait, but not the several that a state takes
 	isHopeless := l.Bytes > l.ResultBytes && !l.gaining && fetchS+benefitOfDoubt*l.uploadS() > deadline.Seconds()
+	if l.MayPause && !l.IsLinkTooSlow(deadline) {
+		return 0
+	}
 	if !isHopeless && (l.misses < missesToRuleOut || l.lost < deadline/2 || deadline > l.missedDeadline) {
 		return 0
 	}
@@ -99,7 +100,7 @@ func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
 // several steps must wait. They do so only for a peer that could get in afterwards, and that has had twice the
 // time for the state, which is enough for any link that would have gained on the steps at a useful rate.
 func (l Lag) Expected(deadline time.Duration) bool {
-	if (l.Sourceless && l.Supply == 0) || l.DeadlineNeeded(deadline) > 0 {
+	if l.Sourceless || l.DeadlineNeeded(deadline) > 0 {
 		return false
 	}
 	if l.Bytes <= l.ResultBytes {
@@ -111,16 +112,18 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	if l.Dispensable || l.gainsAlone() {
 		return false
 	}
-	if l.gaining {
+	if l.gaining && !l.MayPause {
 		return true
 	}
 	hadTime := float64(l.StateBytes)/(l.Down*benefitOfDoubt) < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.StateBytes == 0)
-	isStalled := 2*float64(max(l.WholeBytes, l.Bytes))/l.pace() < l.HeadStart.Seconds()
+	isStalled := !l.MayPause && 2*float64(max(l.WholeBytes, l.Bytes))/l.pace() < l.HeadStart.Seconds()
 	return (hadTime || l.RolledBack) && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
 }
 
-// IsStarved reports whether the peer has long trailed a few busy members. It may then gain only in a step that waits.
-func (l Lag) IsStarved(deadline time.Duration) bool { return l.Supply > 0 && l.HeadStart > 2*deadline }
+// IsLinkTooSlow reports whether the peer's own link could not fetch a result and hand in within the deadline.
+func (l Lag) IsLinkTooSlow(deadline time.Duration) bool {
+	return float64(l.ResultBytes)/l.Down+benefitOfDoubt*l.uploadS() > deadline.Seconds()
+}
 
 // IsAheadOfTime reports whether the peer lacks something, and came too lately for this step to owe it a wait.
 func (l Lag) IsAheadOfTime() bool {

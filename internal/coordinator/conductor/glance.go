@@ -83,7 +83,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	if s.awaits != "" && s.count(func(seat *seat) bool { return seat.offer() != nil }) > 0 {
 		glance.Awaits = "fewer than three of its peers can keep a result, and " + s.awaits
 	}
-	glance.Awaits = cmp.Or(s.whyNoSettings(now), glance.Awaits)
+	glance.Awaits = cmp.Or(s.whyNoSettings(now), glance.Awaits, s.whyPausing(now))
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/coordinator/pursuit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // pursue follows a volunteer that has a state, and advises it as soon as it must.
@@ -60,12 +62,7 @@ func (c *commons) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 		lag.Dispensable = c.isPipelined() && len(c.stages[goal.Stage].last.GetMembers()) >= commit.Copies
 	}
 	lag.Up, lag.Down = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id))
-	if s := c.stages[goal.Stage]; c.settings.Pipeline.GetOverlap() && len(s.last.GetMembers()) < commit.Copies {
-		for _, m := range s.last.GetMembers() {
-			shares := 2 + s.count(func(other *seat) bool { return other.pursuit.Behind }) // microbatches and rounds take one each
-			lag.Supply += limit(c.estimator.Up(m.Id)) / float64(shares)
-		}
-	}
+	lag.MayPause = c.mayPauseWith(len(c.stages[goal.Stage].last.GetMembers()))
 	v.pursuit.Complete(&lag)
 	return lag
 }
@@ -80,7 +77,7 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 	if seat.pursuit.Credit(&lag, seat.last.Life, s.index, s.step, lastBeganAt) && !s.started() {
 		seat.listens = seat.listens || (lag.IsAheadOfTime() && s.mayListen(seat))
 	}
-	if lag.Bytes > lag.ResultBytes && s.isDoneWithout(seat) && !lag.IsStarved(s.deadline) {
+	if lag.Bytes > lag.ResultBytes && s.isDoneWithout(seat) {
 		return true
 	}
 	return (seat.listens && lag.Bytes > 0) || !lag.Expected(s.deadline)
@@ -92,14 +89,57 @@ func (s *stage) noteGain(seat *seat) {
 		return
 	}
 	step := pursuit.Step{
-		Standing: seat.last.Standing, Lag: s.lag(seat.volunteer, s.position()), OpenedAt: s.openedAt, Deadline: s.deadline,
-		Member: seat.isMember(), Absent: seat.absent, WasOut: s.wasLeftOut(seat),
+		Standing: seat.last.Standing, Lag: s.lag(seat.volunteer, s.position()), OpenedAt: s.openedAt, EndedAt: s.tickedAt, Deadline: s.deadline,
+		Member: seat.isMember(), Absent: seat.absent, WasOut: s.wasLeftOut(seat), MayPause: s.mayPauseWith(s.members()),
 		Waited: seat.wasDroppedInRound() && seat.isOutFor(pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW),
 	}
+	step.Starves = step.MayPause && s.starvesJoiners()
 	if seat.pursuit.EndStep(step) {
 		seat.absent = false
 	}
 	seat.returning = seat.returning || (step.Waited && step.WasOut) // slices would take the link that it needs to get in
+}
+
+func (s *stage) members() int { return s.count((*seat).isMember) }
+
+// mayPauseWith reports whether a stage of so many members needs a joiner enough for a respite. Only a pipeline's steps can be put off,
+// as elsewhere a hand-in begins one.
+func (c *commons) mayPauseWith(members int) bool {
+	return c.isPipelined() && members > 0 && members < commit.Copies
+}
+
+func (s *stage) starvesJoiners() bool {
+	var rate, bytes float64
+	for _, seat := range s.seats {
+		switch {
+		case seat.isMember() && !s.up(seat).Limited:
+			return false
+		case seat.isMember():
+			rate += s.up(seat).Likely
+		case seat.pursuit.Behind:
+			bytes += float64(s.resultBytes())
+		}
+	}
+	return 2*bytes > rate*s.tickedAt.Sub(s.openedAt).Seconds()
+}
+
+// whyPausing is empty unless the open step waits for a respite to end.
+func (s *stage) whyPausing(now time.Time) string {
+	joiner := s.pausesFor(now)
+	if joiner == nil || s.dealer() == nil || s.dealer().HasBegun() {
+		return ""
+	}
+	return fmt.Sprintf("%s can catch up with its few members only between steps, and lacks %.1f MB. That lasts ten deadlines at most; `swarmweave revoke %s` ends it",
+		joiner.name, float64(s.lag(joiner.volunteer, s.position()).Bytes)/1e6, identity.FormatID(joiner.id))
+}
+
+// pausesFor is a joiner for which no further step begins, or nil.
+func (s *stage) pausesFor(now time.Time) *seat {
+	i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil && seat.pursuit.HasRespite(now) })
+	if i < 0 || s.holdsEditionUp() {
+		return nil
+	}
+	return s.seats[i]
 }
 
 func (s *stage) catchingUp(seat *seat) *pb.Drop {

@@ -11,6 +11,8 @@ import (
 // A peer that was cut off may have had its link back for this long when it is first heard.
 const redialWithin = 4 * time.Second
 
+const mostDoublings = 8
+
 // A Pursuit is a volunteer's progress towards its stage's state.
 type Pursuit struct {
 	Life   uint64       // in which it was last seen
@@ -25,6 +27,7 @@ type Pursuit struct {
 	expectedAt time.Time
 	movedIn    uint64 // the first step of its stage since it was last moved, or 0
 	chances    int    // see earnsChance
+	respites   respites
 }
 
 // A Sight is how a peer that has a state stands now.
@@ -52,6 +55,7 @@ func (p *Pursuit) Follow(now time.Time, s Sight) bool {
 		}
 		p.attempts.Observe(s.Lag.Bytes, s.OpenFor)
 	}
+	p.followRespite(now, s)
 	p.Life, p.Goal, p.Behind = s.Life, s.Goal, s.Lag.Bytes > s.Lag.ResultBytes
 	switch {
 	case isNewLife:
@@ -74,6 +78,9 @@ func (p *Pursuit) Follow(now time.Time, s Sight) bool {
 
 // Receive takes the peer's traffic, which may be nil.
 func (p *Pursuit) Receive(traffic *pb.Traffic) {
+	if p.respites.open != nil {
+		p.respites.open.receivedBytes += traffic.GetReceivedBytes()
+	}
 	if traffic != nil && p.Behind {
 		p.fetch.Observe(1e6 * float64(traffic.ReceivedBytes) / float64(max(1, traffic.IntervalUs)))
 	}
@@ -81,6 +88,7 @@ func (p *Pursuit) Receive(traffic *pb.Traffic) {
 
 // Complete adds to a lag what the peer's fetches have shown.
 func (p *Pursuit) Complete(lag *checkpoint.Lag) {
+	lag.MayPause = lag.MayPause && p.respites.vain < mostVainRespites
 	if lag.Attempts = p.attempts; lag.StateBytes > 0 {
 		lag.Got = p.fetch.Got()
 	}
@@ -100,8 +108,11 @@ type Step struct {
 	Standing *pb.Standing
 	Lag      checkpoint.Lag
 	OpenedAt time.Time
+	EndedAt  time.Time
 	Deadline time.Duration
 	Member   bool
+	MayPause bool // for a respite
+	Starves  bool // by the estimates, the members cannot serve their joiners twice as fast as the steps come
 	Waited   bool // in vain
 	WasOut   bool // the step before went without it too
 	Absent   bool // it has missed a deadline, and is not expected
@@ -115,6 +126,8 @@ func (p *Pursuit) EndStep(s Step) bool {
 	} else {
 		gains = p.attempts.EndStep(s.Lag, s.Waited && s.WasOut, s.Deadline)
 	}
+	p.considerRespite(s)
+	gains = gains || p.HasRespite(s.EndedAt)
 	was := p.reached
 	p.reached = [2]uint64{s.Standing.Trainer.GetStep(), s.Standing.FetchedBytes}
 	if gains || s.Waited || !s.Absent {
@@ -127,7 +140,6 @@ func (p *Pursuit) EndStep(s Step) bool {
 // earnsChance is for a peer that is at work on catching up. A link that is slower than the steps come gains only in
 // one that waits. Each chance takes twice as long to earn, so few steps wait in vain.
 func (p *Pursuit) earnsChance(s Step) bool {
-	const mostDoublings = 8
 	if s.OpenedAt.Sub(p.expectedAt) < 2*s.Deadline<<min(p.chances, mostDoublings) {
 		return false
 	}

@@ -133,12 +133,12 @@ func enterPipeline(t *testing.T, resultS float64, deadline time.Duration) (e ent
 	return e
 }
 
-func TestWithOverlapAJoinerBesideOneSlowHolderGetsInOrIsToldWhichDeadlineWouldDo(t *testing.T) {
+func TestFastJoinersBesideALoneSlowMemberGetIn(t *testing.T) {
 	t.Parallel()
-	for _, resultS := range []float64{1, 2} {
+	for _, resultS := range []float64{1, 2, 3, 4, 5} {
 		t.Run(fmt.Sprint(resultS), func(t *testing.T) {
 			t.Parallel()
-			if e := enterPipeline(t, resultS, 6*time.Second); !e.counted && (e.advised == 0 || !enterPipeline(t, resultS, e.advised).counted) {
+			if e := enterPipeline(t, resultS, 6*time.Second); !e.counted {
 				t.Errorf("it ends as %+v", e)
 			}
 		})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,8 @@ import (
 type vigil struct {
 	lookedAt      time.Duration
 	isArchiveLost bool // for good
+	respiteStep   uint64
+	respiteAt     time.Duration
 }
 
 // endStalls revokes an archive that is gone for good, once a stage waits for it.
@@ -26,6 +29,10 @@ func (w *world) endStalls(t *term) {
 			continue
 		}
 		w.say(t.name, "has stage %d wait, as %s", stage, shown.Awaits)
+		if strings.Contains(shown.Awaits, "only between steps") {
+			w.judge.noteRespite(uint32(stage), every)
+			continue
+		}
 		w.judge.noteStall(uint32(stage), every)
 		for id, m := range w.byID {
 			isGone := m.id != id || w.isArchiveLost
@@ -33,5 +40,25 @@ func (w *world) endStalls(t *term) {
 				w.revoke(id)
 			}
 		}
+	}
+}
+
+// noteRespite takes a time in which `status` says that a pipeline pauses for a joiner. It may do so for ten deadlines before a step,
+// if the last step had under three members and went without one.
+func (j *judge) noteRespite(stage uint32, lasts time.Duration) {
+	w := j.w
+	step := w.ledger.openStep(int(stage))
+	if last := w.ledger.receipt(int(stage), step-1); !w.isPipelined() || len(last.GetMembers()) >= copiesOnDisk || len(last.GetDropped()) == 0 {
+		j.violate(deadlines, "stage %d pauses before step %d for a joiner that it does not need", stage, step)
+	}
+	for other := range w.settings.Stages {
+		key := stepKey{other, step}
+		j.stalls[key] = span{cmp.Or(j.stalls[key].from, w.now-lasts), w.now + lasts}
+	}
+	if w.respiteStep != step {
+		w.respiteStep, w.respiteAt = step, w.now
+	}
+	if w.now-w.respiteAt > 10*w.deadline() {
+		j.violate(deadlines, "stage %d has paused for %v before step %d", stage, w.now-w.respiteAt, step)
 	}
 }

@@ -1,6 +1,5 @@
 """What must not hold a run up: an empty hand-in, a restarted trainer, the loss of a stage's workers, a blackout."""
 
-import re
 import time
 
 from programs import Stuck, wait_for
@@ -10,7 +9,6 @@ from swarm import Swarm
 from trainer import Trainer
 
 from trials.archive import last_step
-from trials.changes import set_to
 from trials.overlap import has_counted_some
 
 
@@ -84,27 +82,7 @@ def spares_stand_in(s: Swarm) -> None:
                 trainer.peer.kill()
             for _ in range(2):
                 s.await_commit(s.others(*workers))
-        bring_back(s, workers)
-
-
-def bring_back(s: Swarm, workers: list[Stage]) -> None:
-    """They get in, or are told which deadline would do. With that one they must get in."""
-    began = time.time()
-
-    def told_s() -> list[int]:
-        drops = str([r.get("dropped") for r in s.receipts(last=1)])
-        return [
-            60 * int(minutes or 0) + int(rest) for minutes, rest in re.findall(r"--deadline (?:(\d+)m)?(\d+)s", drops)
-        ]
-
-    for trainer in workers:
-        trainer.peer.start()
-    found = wait_for("joiners to get in or be told", lambda: all(t.complete_at > began for t in workers) or told_s())
-    if found is not True:
-        set_to(s, "deadline_s", max(found), f"--deadline={max(found)}s")
-        s.await_commit(workers, 10 * max(found))
-        set_to(s, "deadline_s", DEADLINE_S, f"--deadline={DEADLINE_S}s")
-    s.settle()
+        s.settle()
 
 
 def a_restarted_trainer_costs_no_step(s: Swarm) -> None:
