@@ -19,6 +19,7 @@ type load struct {
 	flaws   int
 	post    post
 	servers int
+	silent  int // of those
 
 	rate          float64 // microbatches a second
 	busyS         float64 // for all of a step's microbatches
@@ -60,6 +61,7 @@ func (m *model) tally(position int, peers []int) load {
 		l.servers, l.accessS = l.servers+count(p.serves), max(l.accessS, p.accessS)
 		if p.serves {
 			sites.add(p.Site)
+			l.silent += count(p.Silent)
 			l.upkeep += p.Hazard * m.work.StateBytes
 		}
 		owners, ownersOffWork = owners+count(p.owns), ownersOffWork+count(p.owns && p.OffWork)

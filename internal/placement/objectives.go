@@ -1,6 +1,10 @@
 package placement
 
-import "github.com/commonweal/swarmweave/internal/placement/search"
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/placement/search"
+)
 
 // exact is the cost model as an objective for the search.
 type exact struct{ *model }
@@ -14,11 +18,24 @@ func (m *model) load(position int, peers []int, groups grouping) load {
 
 func (m *model) loadWithin(position int, peers []int, groups grouping, far reach) load {
 	l := m.tally(position, peers)
+	if l.silent > 0 && m.work.Microbatches == 0 {
+		groups = m.heard(groups) // or their successors would seem to crowd the round
+	}
 	if l.round = m.round(groups, far); m.work.Overlap && l.rate > 0 {
 		l.carryS = m.carryS(peers, &l)
 	}
 	return l
 }
+
+func (m *model) heard(groups [][]int) [][]int {
+	heard := make([][]int, len(groups))
+	for g, peers := range groups {
+		heard[g] = slices.DeleteFunc(slices.Clone(peers), m.isSilent)
+	}
+	return heard
+}
+
+func (m *model) isSilent(i int) bool { return m.peers[i].Silent }
 
 func (e exact) Boundary(before, after []int) float64 {
 	_, slowestS := e.match(before, after)

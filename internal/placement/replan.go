@@ -103,17 +103,14 @@ func layoutOf(groups []grouping) search.Layout {
 	return layout
 }
 
-// succeed gives a pipeline's joiners the stages that need them if the silent peers are gone, and makes those their homes.
+// succeed gives joiners the stages that need them if the silent peers are gone, and makes those their homes.
 // The silent keep their seats for a while, so a joiner would else go elsewhere, and somebody would have to move after all.
+// Beside a stage that lags, the tolls decide where a joiner can sit.
 func (m *model) succeed(layout search.Layout, home []int) (search.Layout, []int) {
-	isSilent := func(i int) bool { return m.peers[i].Silent }
-	if m.work.Microbatches == 0 || !slices.ContainsFunc(m.everyone(), isSilent) {
+	if m.swarm.HasLaggard() || !slices.ContainsFunc(m.everyone(), m.isSilent) {
 		return layout, home
 	}
-	heard := slices.Clone(layout)
-	for s := range heard {
-		heard[s] = slices.DeleteFunc(slices.Clone(heard[s]), isSilent)
-	}
+	heard := m.heard(layout)
 	next, home := m.admit(heard, home), slices.Clone(home)
 	for s, peers := range next {
 		joiners := peers[len(heard[s]):]

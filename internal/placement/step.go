@@ -11,6 +11,8 @@ const (
 	// unevenToll keeps stages about the same size. Without microbatches, each wants an equal part of the gradients. With them,
 	// a stage of a few fast computers is at the mercy of each, and of whatever slows them all.
 	unevenToll = 0.25
+	// A stage with less than this share of the mean number of workers is thin. Above it, chance alone should move nobody.
+	thinBelow = 0.75
 	// forwardShare is a forward pass's part of a microbatch's compute.
 	forwardShare = 1.0 / 3
 
@@ -32,6 +34,7 @@ type step struct {
 	inTurnS    float64 // the same without overlap
 	riskS      float64 // the delay to expect from deaths; it is no part of an undisturbed step
 	unevenness float64
+	thinness   float64 // or else a stage with one slow peer would be emptied, as few members have short and safe rounds
 }
 
 // A timing is one stage's part in a step.
@@ -43,10 +46,11 @@ type timing struct {
 
 func (m *model) step(stages []load, slowestLinksS []float64) step {
 	s := step{stages: make([]timing, len(stages))}
+	s.unevenness, s.thinness = imbalance(stages)
 	if m.work.Microbatches > 0 {
+		s.thinness = 0 // every stage has all the microbatches
 		m.pipe(s.stages, stages, slowestLinksS)
 	}
-	s.unevenness = unevenness(stages)
 	for i := range stages {
 		s.flaws, s.seconds = s.flaws+stages[i].flaws, max(s.seconds, s.stages[i].doneS+stages[i].roundS)
 	}
@@ -138,16 +142,23 @@ func (m *model) riskS(s *step, stages []load) (riskS float64) {
 	return forecast.Risk(turns)
 }
 
-// unevenness is the variance of the stages' numbers of workers, relative to their mean.
-func unevenness(stages []load) float64 {
-	var sum, squares int
+// imbalance returns the variance of the stages' numbers of workers, relative to their mean, and how much longer a thin stage
+// needs for its share of gradients. Silent peers may be back or gone, so they count only where that evens the stages out.
+func imbalance(stages []load) (unevenness, thinness float64) {
+	seats := 0
 	for i := range stages {
-		n := stages[i].servers
-		sum, squares = sum+n, squares+n*n
+		seats += stages[i].servers
 	}
-	return float64(len(stages)*squares-sum*sum) / float64(max(1, sum*sum))
+	sum, squares, least := 0, 0, seats
+	for i := range stages {
+		l := &stages[i]
+		n := min(l.servers, max(l.servers-l.silent, seats/len(stages)))
+		sum, squares, least = sum+n, squares+n*n, min(least, n)
+	}
+	enough := math.Floor(thinBelow * float64(sum) / float64(len(stages)))
+	return float64(len(stages)*squares-sum*sum) / float64(max(1, sum*sum)), max(0, enough/float64(max(1, least))-1)
 }
 
 func (s step) cost() search.Cost {
-	return search.Cost{Flaws: s.flaws, Seconds: s.seconds*(1+unevenToll*s.unevenness) + s.riskS}
+	return search.Cost{Flaws: s.flaws, Seconds: (s.seconds*(1+unevenToll*s.unevenness) + s.riskS) * (1 + s.thinness)}
 }

@@ -3,8 +3,6 @@ package placement
 import (
 	"slices"
 	"testing"
-
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // homes has the links of a crowd of volunteers, each estimated within a fifth.
@@ -28,7 +26,6 @@ func sizes(plan Plan) (sizes []int) {
 }
 
 func TestOneSlowDownlinkDoesNotEmptyItsStage(t *testing.T) {
-	testkit.KnownBug(t, "a-slow-downlink-empties-its-stage", "Mbit/s, the stages have")
 	swarm, work := homes(320, 1), averaging(8)
 	work.VectorBytes = 5e6
 	plan := must(Place(swarm, work, 1))
@@ -43,7 +40,6 @@ func TestOneSlowDownlinkDoesNotEmptyItsStage(t *testing.T) {
 }
 
 func TestJoinersOfARunThatOnlyAveragesGoWhereOthersHaveFallenSilent(t *testing.T) {
-	testkit.KnownBug(t, "a-slow-downlink-empties-its-stage", "are silent and three have come")
 	for stage := range 3 {
 		swarm, work := alike(15, 100, 100), averaging(3)
 		plan := must(Place(swarm, work, 1))
