@@ -1,7 +1,6 @@
 # Thin stages and silent seats
 
-**The change is commit `cb93cebd`, and is taken out again.** It gains only speed, and such work waits while a wrong answer is open. It passed the tests of placement,
-the conductor and the simulator. Its gain was measured on the planner alone: no run of 640 peers has had it.
+The change is commit `cb93cebd`. It was taken out for a time, and came back as the fix of [a bug](bugs/a-slow-downlink-empties-its-stage.md). Its gain was measured on the planner alone: no run of 640 peers has had it.
 
 **Problem.** In [`commonweal-640-tenth`](208-cruising-on-a-slow-line.md), two plans left a stage 2 and 5 of its 80 members. That set the run's p99.
 

@@ -1,6 +1,6 @@
 # A stage has no owner once the run's only one has been moved far ahead
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** the check of the promises, in a storm without microbatches in which all other peers were behind NAT.
 
@@ -10,9 +10,10 @@
 
 **What is fixed.** The planner sends any other peer to a stage that is ahead before it sends the run's only owner, which then stays and is that stage's guest. That is the case that was seen.
 
-**What is left.** The mover becomes the only owner after the plan is made, or nobody else can go. Keeping it back was tried, and passes the marked test. But its new stage then has no owner instead, and gives up a step at each deadline.
-It would have to own as a guest in a stage that seats it. Schedules, takeovers and the choice of keepers all take a seat for a peer that follows the stage, and that was not changed.
+**The rest (K82).** The mover could become the only owner after the plan was made. To keep it back was not enough, as its new stage then had no owner. So the next plan now takes that move back.
+If it has gone already, a plan without its old seat begins sooner in the old stage, whose guest it can then be. Only a stage with nobody at work calls a mover early.
 
-**Tests.** `TestAnEmptyStageThatIsFarAheadIsNotSentTheRunsOnlyOwner`. `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead` is expected to fail.
+**Tests.** `TestAnEmptyStageThatIsFarAheadIsNotSentTheRunsOnlyOwner`, `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead`, `TestAMoveOfTheOnlyOwnerFromFarBehindIsTakenBack`, `TestAStageStillHasAnOwnerWhenItsLastDiesAfterAnotherWasCalledAhead`.
 
 **Cost.** The only owner is not moved to a stage that is ahead for speed, or for a second site.
+That plan comes when the dead owner loses its seat, so steps can abort for 30 s.

@@ -1,0 +1,15 @@
+# Fast joiners never get in beside a pipeline's lone slow member
+
+**Fixed.** HANG
+
+**Found by** the audit's trial `spares` (K74), which was then given a longer deadline (W18), and still failed.
+
+**How it showed.** Two fast peers restarted beside a member on 1 Mbit/s, and replayed for 8 minutes.
+
+**Cause.** That link gave each joiner less than the steps added, even if every round waited a deadline.
+
+**Fix.** The pipeline [pauses between two steps](../366-a-respite-for-joiners.md) until they are level. `spares` has its first deadline again.
+
+**Tests.** `TestFastJoinersBesideALoneSlowMemberGetIn`, and `TestAJoinerThatNeverGainsStopsNoPipeline` for the bounds.
+
+**Cost.** The pause, of ten deadlines at most.
