@@ -240,6 +240,14 @@ def test_the_time_of_an_update_takes_nothing_from_the_global_batch(monkeypatch, 
     assert swarm.totals == pytest.approx([800] * 9, rel=0.02)
 
 
+def test_a_lone_trainer_has_the_whole_global_batch_at_any_pace(monkeypatch):
+    swarm, times_s = Alike(monkeypatch), itertools.cycle([0.1] * 1000 + [0.3] * 1000)
+    swarm.stage_peers = 1
+    while len(swarm.totals) < 5:
+        swarm.compute(next(times_s))
+    assert [total / 8 for total in swarm.totals] == [800] * 5
+
+
 def test_a_wrong_figure_stretches_only_the_next_step(monkeypatch):
     (swarm := Alike(monkeypatch)).train(until=3)
     swarm.lie = [1, 1e9]

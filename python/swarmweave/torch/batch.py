@@ -136,6 +136,8 @@ class Gatherer:
     def _is_due(self, status: Status, batch_s: float) -> bool:
         if not self._pace or self._is_full() or status.step > self._replica.next_step:
             return True
+        if status.stage_peers * self._trainers == 1:  # it needs no clock
+            return False
         if self._pace.due_at is None:
             # To go sooner than a whole span would start the deadline for those who know when the step is due.
             if (slack_s := self._pace.slack_s(0 if self._overlaps() else _upload_s(status))) < math.inf:
