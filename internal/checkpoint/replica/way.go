@@ -93,7 +93,18 @@ func (r *Replica) cheapest(end uint64) way {
 	if ways = slices.DeleteFunc(ways, func(w way) bool { return w.step > end }); len(ways) == 0 {
 		return way{start: scratch}
 	}
-	return r.best(ways, end)
+	return r.best(prefer(ways, func(w way) bool { return !r.isOverruled(w) }), end)
+}
+
+// isOverruled reports whether a way begins with a volunteer's save of a step to whose checkpoint the stage has gone back.
+// Other bytes may have an error that no sketch shows, so they will do only while the checkpoint is not to be had.
+func (r *Replica) isOverruled(w way) bool {
+	if w.start != saved || r.isArchive || !slices.ContainsFunc(r.shelf.Rollbacks(), func(back *pb.Rollback) bool { return back.ToStep == w.step }) {
+		return false
+	}
+	return r.shelf.FailedAt(w.step, w.step, false).IsZero() && slices.ContainsFunc(r.fromCheckpoints(), func(c way) bool {
+		return c.start == named && c.step == w.step && !checkpoint.Same(c.source.Snapshot, w.source.GetSnapshot())
+	})
 }
 
 // mayResume reports whether a trainer may be given a state, which may be this replica's word alone. That holds only once the

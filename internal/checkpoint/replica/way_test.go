@@ -338,3 +338,19 @@ func TestAMoveBeforeTheFirstStepDoesNotPinAPeer(t *testing.T) {
 		t.Errorf("it says that it moved after step %d", after)
 	}
 }
+
+func TestARollbackLeadsToTheCheckpointAndNotToAnotherSaveOfItsStep(t *testing.T) {
+	r := newRig(t, false)
+	r.train(15)
+	r.advice.SavesEachStep, r.slip = true, 100 // which no sketch shows
+	r.train(16)
+	r.advice.SavesEachStep = false
+	r.name(16)
+	r.train(17)
+	r.advice.Rollbacks = []*pb.Rollback{{ToStep: 16, AtStep: 18}}
+	r.ledger[18], r.advice.Goal.Step = &pb.Receipt{Step: 18, Aborted: "rewound", Rollbacks: r.advice.Rollbacks}, 18
+	r.advise()
+	if r.catchUp(); r.weights != trueWeights(16) {
+		t.Errorf("its weights are %d, not %d", r.weights, trueWeights(16))
+	}
+}

@@ -43,6 +43,7 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"a chunk was refused long before its fetch goes on":     {States.WithTarget(), 610001565},
 		"a moved replica hears of an old disagreement":          {Ties.LookingAhead(), 610009324},
 		"a moved leaver has its last stage's only result":       {Custody, 610002978},
+		"a rewind goes to the step of a wrong save":             {States, 590000095},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {
