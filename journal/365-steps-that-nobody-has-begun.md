@@ -11,6 +11,8 @@ One struck after [3 s of silence](bugs/a-pause-aborts-a-lagging-stages-steps.md)
 
 The planner sends peers of later steps only to a stage that has nobody at work.
 
+**One exception came back.** In a run without an archive, a stage whose state is with one peer is sent others, and skips to them. Without that, in `1236fc14`, [one disk's death lost all its steps](bugs/a-lone-lagging-peer-dies-with-its-stage.md). The figures below are of that commit.
+
 **The judge** lets no such step abort within a deadline of a hand-in by one of its peers, unless that has left.
 
 | | Before | Now |
@@ -25,5 +27,5 @@ The planner sends peers of later steps only to a stage that has nobody at work.
 | To take back every move from far behind | Built, and narrowed to the only owner. A peer that has been in two stages' plans keeps any plan from beginning sooner in the lagging one, so newcomers would wait. |
 | To call nobody ahead early | The last peer of the stage ahead would leave without an heir. |
 
-**Cost.** A lagging stage of one, in a run without an archive, has its newest steps on one disk until somebody joins or it draws level. A dead lagging stage is taken over after a deadline or 30 s, not 10.
+**Cost.** A dead lagging stage is taken over after a deadline or 30 s, not 10.
 A trainer with a state that computes for longer than a deadline, while another stage does 20 steps, still passes for hung.

@@ -140,7 +140,7 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItIsShortOfPeers(t *testing.T)
 		{empty, []uint64{50, 10}, true, true},
 		{short, []uint64{50, 10}, true, true},
 		{short, []uint64{10, 50}, false, false},
-		{last, []uint64{50, 10}, false, false},
+		{last, []uint64{50, 10}, true, false},
 		{last, []uint64{50, 10}, true, true},
 	} {
 		present := swarm.Filter(func(p Peer) bool { return p.ID != 6 || c.joins })

@@ -1,6 +1,6 @@
 # A lagging stage skipped steps, or kept the peers that were sent to it waiting
 
-**Fixed.** PROMISE
+**Open.** PROMISE, for a stage of one with no archive and no newcomer. The rest is fixed.
 
 **Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
 
@@ -15,11 +15,13 @@ Peers of the stages ahead are no longer moved there, and one that would wait lon
 **What lost.** Interim seats, which added a newcomer to the older plan, [broke another promise](a-receipt-counts-a-peer-that-its-plan-does-not-place.md).
 To hold the foremost stage back would let one stage's pause stop all.
 
-**The stage of one (K95)** still skipped, so that its weights would not be on one disk. It now [keeps its steps](../365-steps-that-nobody-has-begun.md), as does a stage whose weights are all 0.
-It is given others when they join, when it draws level, or when its peer leaves. Until then, in a run without an archive, its newest steps are on that disk alone.
+**What is left.** A peer cannot go back to an earlier step. So if one peer alone has a lagging stage's state, and there is neither an archive nor a newcomer,
+others are still moved there and the stage skips to them. Otherwise one disk would have the only weights. Peers that kept another stage's state and results would mend it; that was not built.
+With nobody moved there, the marked test passes, and `TestTheLastPeerOfALaggingStageIsGivenOthersIfNoNewcomerComes` fails: skipped steps were judged the lesser harm.
+A stage in which nobody works also skips, and loses no update by it.
 
 **Tests.** `TestALaggingStageSeatsNewcomersWithoutSkippingAStep`, `TestAPlanMovesNobodyToALaggingStageOfTwo`, `TestAPeerThatWouldWaitLongForItsNewStageIsPlacedAnew`,
-`TestALaggingStageOfOneSkipsNoStepIfAnArchiveKeepsItsState` and `TestALaggingStageOfOneSkipsNoStep`, with `TestTheLastPeerOfALaggingStageIsGivenHeirsWhenItLeaves`.
+`TestALaggingStageOfOneSkipsNoStepIfAnArchiveKeepsItsState` and `TestTheLastPeerOfALaggingStageIsGivenOthersIfNoNewcomerComes`. `TestALaggingStageOfOneSkipsNoStep` is expected to fail.
 Two older tests demanded the skip, and now demand that the newcomers are seated. In the simulator's story `lagging` a stage falls 30 steps behind amid a storm: `TestLaggingSeeds`.
 
 **Cost.** A plan can have a first step for each stage. A lagging stage of two stays so until somebody joins.
@@ -30,5 +32,8 @@ For the stage of one, a plan that begins sooner for a peer of another stage was 
 
 **Seen again** in a storm that had an archive: a stage skipped 190 steps, beginning while the archive restarted for 9 s. That is fixed.
 An archive now counts for 5 minutes after it was last heard, and for a new leader if a last receipt says that it had the result. Nor does a stage of one skip to a plan that was made before its archive came.
-Tests: `TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts` and `TestALaggingStageOfOneSkipsToNoPlanThatGivesItOthers`.
+Tests: `TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts` and `TestALaggingStageOfOneSkipsToNoPlanOnceItHasAnArchive`.
 The cost is that, when an archive goes for good, such a stage's newest steps stay on one disk for 5 minutes longer. A leader that takes over after a step has committed without the archive does not wait for it.
+
+**Tried again, and undone.** In `1236fc14` a stage of one kept its steps. A model testing from outside then killed its disk, and all 118 steps were lost, where the old rule had skipped 52 and survived.
+A stage whose weights are all 0 [no longer skips](../365-steps-that-nobody-has-begun.md).

@@ -1,16 +1,18 @@
 package conductor
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // A plan begins beyond the foremost stage, and no peer goes back to an earlier step. So a stage that lags does its steps with
-// the peers that it has, and with the newcomers that package plans seats sooner. This file is for a stage that has nobody left.
+// the peers that it has, and with the newcomers that package plans seats sooner. This file is for a stage that has nobody left, or one disk.
 
 // skipToPlan aborts a step that nobody is left to begin, if a coming plan has somebody who waits to take the stage over.
 // In a pipeline the other stages wait too.
@@ -27,6 +29,45 @@ func (s *stage) skipToPlan(now time.Time) bool {
 		s.abort(now, "the stage had no peers that could train")
 	}
 	return s.isDecided()
+}
+
+// skipToSafety aborts the steps of a stage whose weights are on one disk, up to the plan that moves others there. That disk's
+// death would cost more than the steps do.
+func (s *stage) skipToSafety(now time.Time) bool {
+	next := s.plans.Newest()
+	s.skipsTo = min(s.skipsTo, next.FirstStepIn(s.index))
+	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || controls.Halts(next) || s.started() {
+		return false
+	}
+	if s.skipsTo <= s.step && s.isExposed(now) {
+		s.skipsTo = next.FirstStepIn(s.index)
+	}
+	if s.step < s.skipsTo {
+		s.abort(now, fmt.Sprintf("the stage lags, and only one peer has its weights, so it skips to step %d, from which it has more", s.skipsTo))
+	}
+	return s.isDecided()
+}
+
+// isExposed reports whether one peer at most stays with the stage's state, and those who could join it would not soon.
+func (s *stage) isExposed(now time.Time) bool {
+	present := those(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
+	hasState := func(seat *seat) bool { return seat.last.GetStanding() != nil }
+	if s.isPipelined() || s.archives.AreCountedOn() || len(those(present, hasState)) != 1 || slices.ContainsFunc(present, (*seat).mayHaveTheOnlyWeights) {
+		return false
+	}
+	staying, coming := 0, 0
+	for _, id := range plans.PeersIn(s.plans.Newest(), s.index) {
+		switch seat, v := s.seatOf[id], s.volunteers[id]; {
+		case seat != nil && !seat.guest:
+			staying++
+		case v == nil || v.silence(now) != nil:
+		case s.plans.SeatsSoon(s.front(), id):
+			return false
+		default:
+			coming++
+		}
+	}
+	return staying <= 1 && coming > 0
 }
 
 func (s *stage) isAbandoned(now time.Time) bool {

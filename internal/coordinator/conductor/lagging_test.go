@@ -97,8 +97,8 @@ func TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts(t *testing.T) {
 			t.Fatalf("with a new leader: %v, after the steps %v, the first stage has %v", leaderChanges, p.steps, p.present(0))
 		}
 		p.Revoke(99)
-		if p.pass(t, 4*time.Minute); p.steps[1] != 10 || len(p.present(0)) != 6 {
-			t.Errorf("with a new leader: %v, the archive is revoked, and after the steps %v the first stage has %v", leaderChanges, p.steps, p.present(0))
+		if p.pass(t, 4*time.Minute); len(p.present(1)) < 2 {
+			t.Errorf("with a new leader: %v, the archive is revoked, and the lagging stage still has %v", leaderChanges, p.present(1))
 		}
 	}
 }
@@ -116,11 +116,16 @@ func (p *parade) movesAt(step uint64, deadline time.Duration, stages ...[]uint64
 	})
 }
 
-func TestALaggingStageOfOneSkipsToNoPlanThatGivesItOthers(t *testing.T) {
-	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3}, []uint64{7})
+// The plan was made before the archive was started.
+func TestALaggingStageOfOneSkipsToNoPlanOnceItHasAnArchive(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
 	p.giveStates(1, 7)
-	p.movesAt(76, 5*time.Second, []uint64{1, 2}, []uint64{3, 7})
-	if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 3 {
+	p.isSlow = true
+	p.pass(t, 35*time.Second)
+	p.reports[99], p.isSlow = &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}, false
+	p.pass(t, time.Second)
+	p.PlanStored(p.now)
+	if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 6 {
 		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
 	}
 }

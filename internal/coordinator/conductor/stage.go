@@ -32,6 +32,7 @@ type stage struct {
 	lastSeatOf     map[uint64]*seat     // of that receipt's step, if this conductor decided it
 	recentStarts   map[uint64]time.Time // by step
 	recovering     bool
+	skipsTo        uint64              // see skipToSafety
 	postponed      bool                // others are paced first
 	entangled      bool                // one of its volunteers has a seat in another stage too
 	heard          []*seat             // whose reports it has yet to take in
@@ -184,7 +185,7 @@ func (s *stage) tick(now time.Time) {
 	if !s.isOpen() || s.canWait(now) {
 		return
 	}
-	if s.skipToPlan(now) || s.rollBack(now) || len(s.seats) == 0 {
+	if s.skipToPlan(now) || s.skipToSafety(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
 	due := s.isDue(now)

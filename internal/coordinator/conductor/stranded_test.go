@@ -83,8 +83,7 @@ func TestALaggingStageOfOneTakesNoGuestForAPeerThatStays(t *testing.T) {
 	p.reports[7].Standing = nil
 	p.pass(t, 2*time.Second)
 	p.reports[7].Standing = standing
-	p.reports[7].Leaving = true
-	if p.pass(t, 20*time.Second); len(p.present(1)) == 0 {
+	if p.pass(t, 20*time.Second); len(p.present(1)) < 2 {
 		t.Errorf("after the steps %v, the lagging stage has %v", p.steps, p.present(1))
 	}
 }

@@ -57,7 +57,7 @@ func (c *commons) work() placement.Work {
 func (s *stage) surveyed() survey.Stage {
 	return survey.Stage{
 		Front: s.front(), Last: s.last, OpenedAt: s.openedAt, StartedAt: s.round.StartedAt(), Started: s.started(),
-		Rehearsing: len(s.seats) > 0 && !s.isRehearsed(), Abandoned: s.isAbandoned(s.tickedAt),
+		Rehearsing: len(s.seats) > 0 && !s.isRehearsed(), Skipping: s.skipsTo > s.step || s.isAbandoned(s.tickedAt),
 		RoundTakes: seconds(s.pacer.Takes.Seconds), UploadsTake: s.pacer.Takes.Uploads, Period: s.period(),
 	}
 }

@@ -3,6 +3,9 @@ package conductor
 import (
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Behind a household's queue, the parts for a new owner can stand still for seconds, and the line can look fallen.
@@ -29,4 +32,21 @@ func TestAQuickStartSheltersNoMemberThatThenStandsStill(t *testing.T) {
 	s.play(scriptedDeadline-longestHiccup-time.Second, waiting)
 	s.relieve(s.seats[owner])
 	s.checkStragglerIsOut(stuck, lacking(stuck))
+}
+
+// Either would be dropped at the deadline if it were the only one.
+func TestTwoSlowSendersHoldNoRoundPastItsDeadline(t *testing.T) {
+	testkit.KnownBug(t, "rounds-end-late-without-a-fault", "are still awaited")
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[2].address, s.peers[3].address = "", ""
+	s.play(scriptedDeadline+1500*time.Millisecond, func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if owners := s.owners(); len(owners) > 0 && seat == owners[0] {
+			p.Flows = []*pb.Progress_Flow{{Seat: 2, PartsMissing: 5}, {Seat: 3, PartsMissing: 5}}
+		}
+		return p
+	})
+	if s.outcome == nil && s.seats[2].isMember() && s.seats[3].isMember() {
+		t.Errorf("they are still awaited after %v, and their owner is relieved: %v", s.elapsed(s.now), s.seats[0].relieved)
+	}
 }

@@ -119,12 +119,13 @@ func (s *Survey) addLags(run Run, swarm Swarm) {
 	owners := slices.DeleteFunc(slices.Clone(swarm.Peers), func(p Peer) bool { return !p.Reachable || !p.Aggregates || p.Silent })
 	for i, p := range swarm.Peers {
 		peer, home := &s.swarm.Peers[i], run.Plans.StageOf(p.ID)
+		peer.Dispensable = !p.hasState() || swarm.CountsOnArchive
 		if home >= 0 {
 			isOnlyOwner := len(owners) == 1 && owners[0].ID == p.ID
 			if isOnlyOwner && p.Stage >= 0 && placement.IsFarBehind(run.Stages[p.Stage].Step, run.Stages[home].Step) {
 				s.start = s.start.With(p.ID, p.Stage)
 			}
-			if p.Stage >= 0 || run.Stages[home].Abandoned || run.Plans.SeatsSoon(run.Stages[home].Front, p.ID) {
+			if p.Stage >= 0 || run.Stages[home].Skipping || run.Plans.SeatsSoon(run.Stages[home].Front, p.ID) {
 				continue
 			}
 			s.start = s.start.Without(p.ID)

@@ -60,7 +60,7 @@ type Stage struct {
 	OpenedAt, StartedAt time.Time
 	Started             bool
 	Rehearsing          bool // it has peers, and has yet to measure them
-	Abandoned           bool // nobody is left to begin its steps, so it skips to a plan that gives it somebody
+	Skipping            bool // it aborts its steps up to a plan that gives it peers
 	// By the estimates: its whole round, and the parts that are left.
 	RoundTakes, UploadsTake time.Duration
 	Period                  time.Duration // of its last step

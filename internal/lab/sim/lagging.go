@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -56,13 +58,21 @@ var changeOfMind = fault{"the last to join leaves", func(w *world, _ *machine, u
 }}
 
 // checkBegun lets a step abort for which nobody has handed in only if each of its peers has had its time, or can never do it.
-// A pipeline's step is begun by any of its stages.
+// A pipeline's step is begun by any of its stages. A stage of one may skip to where it has more disks.
 func (j *judge) checkBegun(r *pb.Receipt) {
 	w := j.w
 	ids := w.ledger.placed(int(r.Stage), r.Step)
-	hasBegun := slices.ContainsFunc(ids, func(id uint64) bool { return len(j.offersOf(id, r)) > 0 })
+	hasBegun := slices.ContainsFunc(ids, func(id uint64) bool {
+		return len(j.offersOf(id, r)) > 0 || r.DropOf(id).GetReason() == pb.Drop_REASON_BAD_INPUT // its own peer may have refused it
+	})
 	if w.isPipelined() || r.Rollback() != nil || hasBegun || j.clocks[stepKey{r.Stage, r.Step}] != nil {
 		return
+	}
+	if strings.Contains(r.Aborted, "only one peer has its weights") {
+		next := w.ledger.placed(int(r.Stage), math.MaxInt64)
+		if staying := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !slices.Contains(next, id) }); w.hasState() && len(staying) <= 1 {
+			return
+		}
 	}
 	for _, id := range ids {
 		m := w.byID[id]
