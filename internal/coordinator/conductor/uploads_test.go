@@ -34,9 +34,9 @@ func TestAQuickStartSheltersNoMemberThatThenStandsStill(t *testing.T) {
 	s.checkStragglerIsOut(stuck, lacking(stuck))
 }
 
-// Either would be dropped at the deadline if it were the only one.
-func TestTwoSlowSendersHoldNoRoundPastItsDeadline(t *testing.T) {
-	testkit.KnownBug(t, "rounds-end-late-without-a-fault", "are still awaited")
+// Everybody would have to send those parts again, past the deadline.
+func TestTwoSlowSendersCostNoSoundOwnerItsSlices(t *testing.T) {
+	testkit.KnownBug(t, "rounds-end-late-without-a-fault", "its slices have moved")
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.peers[2].address, s.peers[3].address = "", ""
 	s.play(scriptedDeadline+1500*time.Millisecond, func(seat int) *pb.Progress {
@@ -46,7 +46,7 @@ func TestTwoSlowSendersHoldNoRoundPastItsDeadline(t *testing.T) {
 		}
 		return p
 	})
-	if s.outcome == nil && s.seats[2].isMember() && s.seats[3].isMember() {
-		t.Errorf("they are still awaited after %v, and their owner is relieved: %v", s.elapsed(s.now), s.seats[0].relieved)
+	if s.seats[0].relieved {
+		t.Errorf("its slices have moved, after %v", s.elapsed(s.disturbedAt))
 	}
 }
