@@ -24,10 +24,7 @@ func (s Store) Companions() string { return filepath.Join(s.Dir, "model-files") 
 const digestsFile = ".digests.json"
 
 // editionFiles go with one edition's weights, ahead of the Companions.
-type editionFiles struct {
-	checked map[string][]byte
-	byHand  string // a folder, or empty
-}
+type editionFiles map[string][]byte
 
 // companionsOf takes the edition that a state names, and its record, which may be nil.
 //
@@ -79,7 +76,7 @@ func (s Store) identify(number uint64, named *pb.Checkpoint_File) *pb.Edition {
 func readEditionFiles(dir string) (editionFiles, error) {
 	listing, err := os.ReadFile(filepath.Join(dir, digestsFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return editionFiles{byHand: dir}, nil
+		return readByHand(os.DirFS(dir))
 	}
 	var digests map[string]string
 	if err = cmp.Or(err, json.Unmarshal(listing, &digests)); err != nil {
@@ -94,18 +91,28 @@ func readEditionFiles(dir string) (editionFiles, error) {
 			return editionFiles{}, fmt.Errorf("%s is not as the script left it", name)
 		}
 	}
-	return editionFiles{checked: checked}, nil
+	return checked, nil
 }
 
-// copyTo replaces no file.
+// readByHand passes over weights, as copyMissing does.
+func readByHand(folder fs.FS) (editionFiles, error) {
+	files := editionFiles{}
+	return files, fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.Contains(entry.Name(), ".safetensors") {
+			files[name], err = fs.ReadFile(folder, name)
+		}
+		return err
+	})
+}
+
+// copyTo replaces no file, and fails if one differs: an export that was cut short may have left another edition's.
 func (f editionFiles) copyTo(dir string) (err error) {
-	if f.byHand != "" {
-		return copyMissing(f.byHand, dir)
-	}
-	for name, content := range f.checked {
+	for name, content := range f {
 		target := filepath.Join(dir, name)
-		if _, absent := os.Lstat(target); absent != nil {
+		if there, unread := os.ReadFile(target); errors.Is(unread, fs.ErrNotExist) {
 			err = cmp.Or(err, os.MkdirAll(filepath.Dir(target), 0o700), atomicfile.Write(target, bytes.NewReader(content)))
+		} else if unread != nil || !bytes.Equal(there, content) {
+			return cmp.Or(unread, fmt.Errorf("%s is not this step's: name a new folder", target))
 		}
 	}
 	return err

@@ -43,8 +43,8 @@ func TestNoEditionGetsTheFilesOfAnother(t *testing.T) {
 		"one with no script yet":   {`{"edition": 3}`, &pb.Checkpoint_File{Edition: 3, EditionId: 0xc}, ""},
 	} {
 		files, err := store.companionsOf(editionOf(c.metadata), c.named)
-		if isRefused := strings.Contains(fmt.Sprint(err), "the archive lacks"); string(files.checked["config"]) != c.want || isRefused != (c.want == "") {
-			t.Errorf("%s gets %q (%v), want %q", name, files.checked, err, c.want)
+		if isRefused := strings.Contains(fmt.Sprint(err), "the archive lacks"); string(files["config"]) != c.want || isRefused != (c.want == "") {
+			t.Errorf("%s gets %q (%v), want %q", name, files, err, c.want)
 		}
 	}
 }
@@ -59,9 +59,22 @@ func TestNoFlippedBitOfAnEditionsFilesIsExported(t *testing.T) {
 			content[bit/8] ^= 1 << (bit % 8)
 			testkit.Check(t, os.WriteFile(path, content, 0o600))
 			if files, err := store.companionsOf(0, nil); !strings.Contains(fmt.Sprint(err), "are damaged") {
-				t.Fatalf("with bit %d of %s flipped, it gets %q (%v)", bit, name, files.checked, err)
+				t.Fatalf("with bit %d of %s flipped, it gets %q (%v)", bit, name, files, err)
 			}
 			content[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestAnExportThatIsTriedAgainKeepsNoFileOfAnotherEdition(t *testing.T) {
+	store, to := Store{Dir: t.TempDir()}, t.TempDir()
+	leave(t, store, "1")
+	byHand := filepath.Join(store.Dir, "edition-files", "2")
+	testkit.Check(t, os.Mkdir(byHand, 0o700))
+	testkit.Check(t, os.WriteFile(filepath.Join(byHand, "config"), []byte("other"), 0o600))
+	for _, edition := range []uint64{1, 1, 2} {
+		if err := testkit.Must(store.companionsOf(edition, nil)).copyTo(to); (err == nil) != (edition == 1) {
+			t.Errorf("over the files of edition 1, those of %d give %v", edition, err)
 		}
 	}
 }
