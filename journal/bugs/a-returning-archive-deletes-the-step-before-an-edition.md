@@ -10,6 +10,8 @@
 
 **Fix.** It gets the record, and the volunteers keep their files until one archive has every stage's.
 
-**Test.** `TestVolunteersKeepTheStepBeforeAnEditionUntilAnArchiveCanKeepItsWholeModel`.
+**What failed.** At first the record was sent only until the archive had the files. A tester cut one off between the two, and the step was lost again. It is now always sent.
 
-**Cost.** None.
+**Test.** `TestVolunteersKeepTheStepBeforeAnEditionUntilAnArchiveCanKeepItsWholeModel`, `TestAnArchiveThatHasMissedOnlyTheRecordOfTheStepBeforeAnEditionIsGivenIt`.
+
+**Cost.** Up to three more records in each of an archive's orders.

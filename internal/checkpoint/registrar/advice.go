@@ -135,7 +135,12 @@ func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *
 			advice.Peers = append(advice.Peers, p.Holder)
 		}
 	}
-	for _, l := range slices.Concat(s.boundaries, s.listed) {
+	for _, step := range s.boundarySteps() { // even if it has their files, which come before the record
+		if s == s.members[0] {
+			advice.Records = append(advice.Records, s.at(step))
+		}
+	}
+	for _, l := range s.listed {
 		if l.record != nil && s == s.members[0] {
 			advice.Records = append(advice.Records, l.record)
 		}

@@ -37,3 +37,15 @@ func TestVolunteersKeepTheStepBeforeAnEditionUntilAnArchiveCanKeepItsWholeModel(
 		t.Error("the archive is not given its record, and so would delete it")
 	}
 }
+
+func TestAnArchiveThatHasMissedOnlyTheRecordOfTheStepBeforeAnEditionIsGivenIt(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.controls = &pb.Controls{Boundaries: []uint64{16}}
+	archive := s.archive(false)
+	s.train(20)
+	archive.dead = true
+	s.train(80)
+	if records := s.AdviseArchive(archive.Holder.Id, archive.Standing, 0).Records; !slices.ContainsFunc(records, func(r *pb.Checkpoint) bool { return r.Step == 16 }) {
+		t.Error("it would delete that file")
+	}
+}
