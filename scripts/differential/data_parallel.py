@@ -107,7 +107,7 @@ class LocalWorker(Worker):
             taken += bool(part or not draw.scaler)  # a scaler skips the call itself
         pairs = enumerate(zip(start.parameters(), self.inner.model.parameters(), strict=True))
         result.gradient = [(a - b).detach() if place in used or not a.equal(b) else None for place, (a, b) in pairs]
-        change = task.flat(start) - task.flat(self.inner.model)
+        change = task.flat(start) - task.flat(self.inner.model) if result.weight else 0
         self.guesses[step + 1] = [task.flat(self.states[step - 1].model) - self.states[step - 1].factor * change]
         return result
 

@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Callable
 from multiprocessing.process import BaseProcess
@@ -20,6 +21,8 @@ from .reference import Json, Life, require
 
 PATIENCE_S, DEADLINE_S = 120, 3
 PROCESSES = multiprocessing.get_context("forkserver")  # importing the frameworks takes longer than a draw
+# A start reads the exit code of every process that has ended. If two threads read one at once, it comes out as 255.
+POLLING = threading.Lock()
 
 
 class Volunteers:
@@ -47,7 +50,7 @@ class Volunteers:
             else:
                 self._strike_a_volunteer()
             slow.unlink()
-        self._await(lambda: all(process.exitcode == 0 for process, _ in self.running.values()), "the end")
+        self._await(lambda: all(_exit_code(process) == 0 for process, _ in self.running.values()), "the end")
 
     def lives(self) -> list[Life]:
         """A kill may have cut the last line short."""
@@ -58,7 +61,6 @@ class Volunteers:
             self._kill(number, peer_too=True)
 
     def _strike_the_run(self) -> None:
-        self._unstruck.unlink()
         if self.draw.fault == "outage":
             self.swarm.coordinators.pop().kill()
             self.swarm._add_coordinator(0)
@@ -66,6 +68,7 @@ class Volunteers:
             self.swarm.control("set", learning_rate_factor=0.5)
         else:
             self.swarm.control("rewind", "--yes", to=self.draw.fault_step - 2)
+        self._unstruck.unlink()
 
     def _strike_a_volunteer(self) -> None:
         fault, chance = self.draw.fault, random.Random(self.draw.seed)
@@ -97,16 +100,18 @@ class Volunteers:
         folder, notes = self.peers[number].dir, self.swarm.dir / f"script-{len(self.notes)}.jsonl"
         notes.touch()
         process = PROCESSES.Process(target=scripts.run, args=(self.draw, folder, number, notes, together, self.prepare))
-        process.start()
+        with POLLING:
+            process.start()
         self.running[number] = process, notes.with_suffix(".log")
         self.notes.append((folder.name, notes))
 
     def _kill(self, number: int, *, peer_too: bool) -> None:
         if number in self.running:
             process, _ = self.running.pop(number)
-            if process.is_alive():
-                process.kill()
-            process.join()
+            with POLLING:
+                if process.is_alive():
+                    process.kill()
+                process.join()
         if peer_too and (daemon := self.peers.pop(number).daemon):
             daemon.kill()
 
@@ -114,11 +119,16 @@ class Volunteers:
         deadline = time.monotonic() + PATIENCE_S
         while not holds():
             for process, log in self.running.values():
-                if process.exitcode:
-                    raise RuntimeError(f"a script has exited with {process.exitcode}: {log.read_text()[-1500:]}")
+                if code := _exit_code(process):
+                    raise RuntimeError(f"a script has exited with {code}: {log.read_text()[-1500:]}")
             if time.monotonic() > deadline:
                 raise TimeoutError(f"waited {PATIENCE_S} s for {what}:\n{self.swarm.control('status')}")
             time.sleep(0.02)
+
+
+def _exit_code(process: BaseProcess) -> int | None:
+    with POLLING:
+        return process.exitcode
 
 
 def play(draw: Draw, keep: Path | None = None, prepare: Callable[[], None] | None = None) -> str:
