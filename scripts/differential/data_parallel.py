@@ -49,8 +49,10 @@ class Worker:
         """All its batches for the step count, but those that are not finite and those on a false guess."""
         draw, state, parts = self.draw, self.states[step - 1], []
         for call in (calls := self.life.find("call", step=step)):
-            is_false = self.is_on_guess(call) and step - 1 not in self.counted
-            if not is_false and (part := compute(draw, state.model, call)):
+            if call["is_ahead"] and step - 1 not in self.counted:
+                continue
+            self.check_weights(call)
+            if part := compute(draw, state.model, call):
                 parts.append(part)
         gradient = mean(state.model, [(part.gradient, part.weight) for part in parts])
         if draw.overlap and (parts or (calls and draw.global_batch)):  # a NaN that is handed in moves nothing
@@ -59,13 +61,12 @@ class Worker:
         weight = sum(part.weight for part in parts)
         return HandIn(gradient, weight, [index for part in parts for index in part.samples]) if weight else None
 
-    def is_on_guess(self, call: Json) -> bool:
+    def check_weights(self, call: Json) -> None:
         step, is_ahead = call["step"], self.draw.overlap and call["is_ahead"]
         allowed = [task.flat(self.states[step - 1 - is_ahead].model)]
         if is_ahead:
             allowed = self.guesses.get(step, allowed)
         require_weights(call, allowed, f"{self.life.name} in step {step}")
-        return is_ahead
 
 
 class LocalWorker(Worker):
@@ -79,7 +80,8 @@ class LocalWorker(Worker):
         calls, result = collections.deque(self.life.find("call", step=step)), None
         while calls:
             require(not result, f"{self.life.name} has thrown away local steps of step {step}")
-            is_guess = self.is_on_guess(calls[0])
+            self.check_weights(calls[0])
+            is_guess = calls[0]["is_ahead"]
             if self.is_new and not is_guess:
                 self.inner.optimizer.state.clear()
                 self.is_new = False
@@ -98,6 +100,7 @@ class LocalWorker(Worker):
             call = calls.popleft()
             require_weights(call, [task.flat(self.inner.model)], f"{self.life.name} in local step {taken} of {step}")
             if part := compute(draw, start, call):
+                self.inner.factor = call["factor"]
                 self.inner = self.inner.stepped(
                     part.gradient, rate(draw, updates * draw.local_steps + taken), draw.clip
                 )
@@ -108,7 +111,7 @@ class LocalWorker(Worker):
         pairs = enumerate(zip(start.parameters(), self.inner.model.parameters(), strict=True))
         result.gradient = [(a - b).detach() if place in used or not a.equal(b) else None for place, (a, b) in pairs]
         change = task.flat(start) - task.flat(self.inner.model) if result.weight else 0
-        self.guesses[step + 1] = [task.flat(self.states[step - 1].model) - self.states[step - 1].factor * change]
+        self.guesses[step + 1] = [task.flat(self.states[step - 1].model) - change]
         return result
 
 
@@ -122,7 +125,8 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
         if counted:
             gradient = mean(state.model, [(hand_in.gradient, hand_in.weight) for hand_in in counted])
             settings = (task.OUTER_RATE, None) if draw.local_steps else (rate(draw, state.updates), draw.clip)
-            state = replace(state, factor=receipt["learning_rate_factor"]).stepped(gradient, *settings)
+            factor = 1 if draw.local_steps else receipt["learning_rate_factor"]
+            state = replace(state, factor=factor).stepped(gradient, *settings)
         if (back := receipt["rolled_back_to"]) is not None:
             state, samples = states[back], samples[:back]
             for worker in workers:
@@ -133,7 +137,7 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
     used = collections.Counter(index for step in samples for index in step)
     require(max(used.values()) == 1, f"samples were trained on twice: {sorted(i for i in used if used[i] > 1)[:9]}")
     if draw.stream:
-        read = {i for life in lives for call in life.find("call") for batch in call["batches"] for i in batch}
+        read = {i for life in lives for batch in life.find("batch") for i in batch["indices"]}
         gaps = sorted(index for index in read if index % task.SHARD and index - 1 not in read)
         require(not gaps, f"samples of a stream were skipped, before {gaps[:9]}")
 

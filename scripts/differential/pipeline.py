@@ -91,12 +91,13 @@ def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
     """A member may also have repeated microbatches for another stage. One that lived to tell has said which count."""
     counted = list[Pass]()
     for member in filter(lambda member: member["weight"], receipt["listed"]):
-        own = {}
+        own: dict[int, Pass] = {}
         for one in passes:
             if one.life.name == member["name"] and "gradient" in one.note:
                 works = one.life.find("work", stage=receipt["stage"], step=receipt["step"])
-                if not works or one.note["number"] in works[0]["numbers"]:
-                    own[one.note["number"]] = one
+                number, is_added = one.note["number"], one.note["is_added"]  # a repeat begins a sum of its own
+                if number in works[0]["numbers"][: None if is_added else 1] if works else is_added or not own:
+                    own[number] = one
         weight, tokens = member["weight"], sum(one.tokens for one in own.values())
         require(tokens == weight, f"{member['name']} weighs {weight} in step {receipt['step']}, its samples {tokens}")
         counted += own.values()

@@ -67,13 +67,15 @@ class Script:
 
     def summed_loss(self, batch: dict[str, Tensor]) -> Tensor:
         self._batches.append(batch["index"].tolist())
+        self.note("batch", indices=self._batches[-1])
         return task.summed_loss(self.model(batch), batch["labels"])
 
     def note_call(self, optimizer: Wrapper) -> None:
         self.dawdle(optimizer.next_step)
         weights = task.flat(self.model).tolist()
         place = {"step": optimizer.next_step, "is_ahead": optimizer.steps_under_way > 0}
-        self.note("call", **place, batches=self._batches, weights=weights, scale=self.scaler.get_scale())
+        factor = self.peer.status().learning_rate_factor if self.draw.fault == "factor" else 1
+        self.note("call", **place, factor=factor, batches=self._batches, weights=weights, scale=self.scaler.get_scale())
         self._batches = []
 
     def note_end(self) -> None:
@@ -202,7 +204,10 @@ def with_a_stage(script: Script) -> None:
             seen["input"] = inputs[0]["hidden"].tolist()
             script.note("pass", **seen)
             if output["hidden"].requires_grad:
-                output["hidden"].register_hook(lambda gradient: script.note("pass", **seen, gradient=gradient.tolist()))
+                weight = next(layer.parameters())
+                output["hidden"].register_hook(
+                    lambda back: script.note("pass", **seen, gradient=back.tolist(), is_added=weight.grad is not None)
+                )
             if number == 0:
                 script.dawdle(step)
 

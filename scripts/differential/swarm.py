@@ -123,7 +123,7 @@ class Volunteers:
                     raise RuntimeError(f"a script has exited with {code}: {log.read_text()[-1500:]}")
             if time.monotonic() > deadline:
                 raise TimeoutError(f"waited {PATIENCE_S} s for {what}:\n{self.swarm.control('status')}")
-            time.sleep(0.02)
+            time.sleep(0.05)
 
 
 def _exit_code(process: BaseProcess) -> int | None:
