@@ -75,6 +75,12 @@ def test_one_bad_microbatch_is_left_out_of_every_stage(label):
     check([Layer(), Layer()], batches, counted=[0, 2])
 
 
+def test_so_is_one_with_a_nan_that_the_loss_does_not_see():
+    (batches := drawn())[1][0][0, 0] = math.nan
+    without_first_row = Layer(lambda linear, x: linear(x).index_fill(0, torch.tensor(0), 0))
+    check([Layer(), without_first_row], batches, counted=[0, 2])
+
+
 @pytest.mark.parametrize("most_graphs", [None, 1])
 def test_a_float_that_is_only_passed_on_needs_no_derivative(most_graphs):
     first = Layer(lambda linear, x: {"hidden": linear(x), "seconds": x * 100})

@@ -342,6 +342,10 @@ class Passes:
             if not gradients and not math.isfinite(mean):
                 log.warning("a microbatch is left out of step %d, as its loss is %s", self.work.step, mean)
                 raise _Unfit
+            # One where no label counts leaves the loss finite, and would spoil the sums of gradients all the same.
+            if not gradients and any(x.isnan().any() for x in inputs.values() if x.requires_grad):
+                log.warning("a microbatch is left out of step %d, as its activations have a NaN", self.work.step)
+                raise _Unfit
             gradients = gradients or {LOSS: outputs[LOSS].new_tensor([weight, 0.0])}
             if names := [name for name in gradients if name in outputs and outputs[name].requires_grad]:
                 with _without_autocast(self.device):
