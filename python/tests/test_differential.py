@@ -67,7 +67,7 @@ def test_a_planted_error_is_caught(plant, draw, complaint):
 
 
 def test_most_trainers_nans_cost_the_others_no_step(swarm_of, together):
-    swarm, *peers = swarm_of(None, "ada", "ben", "cai", deadline="15s")
+    _, *peers = swarm_of(None, "ada", "ben", "cai", deadline="15s")
 
     def wrap(peer):
         torch.nn.init.zeros_((model := torch.nn.Linear(4, 1, bias=False)).weight)

@@ -89,14 +89,15 @@ def _redo(draw: Draw, state: State, life: Life, note: Json, batch: dict[str, Ten
 
 def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
     """A member may also have repeated microbatches for another stage. One that lived to tell has said which count."""
-    counted = list[Pass]()
+    counted, sound = list[Pass](), {one.note["number"] for one in passes}
     for member in filter(lambda member: member["weight"], receipt["listed"]):
         own: dict[int, Pass] = {}
         for one in passes:
             if one.life.name == member["name"] and "gradient" in one.note:
                 works = one.life.find("work", stage=receipt["stage"], step=receipt["step"])
                 number, is_added = one.note["number"], one.note["is_added"]  # a repeat begins a sum of its own
-                if number in works[0]["numbers"][: None if is_added else 1] if works else is_added or not own:
+                told = [number for work in works for number in work["numbers"] if number in sound]
+                if number in told[: None if is_added else 1] if works else is_added or not own:
                     own[number] = one
         weight, tokens = member["weight"], sum(one.tokens for one in own.values())
         require(tokens == weight, f"{member['name']} weighs {weight} in step {receipt['step']}, its samples {tokens}")
