@@ -44,6 +44,7 @@ class Worker:
         self.guesses: dict[int, list[Tensor]] = {}  # with overlap, by the step that may be computed on each
         self.counted: set[int] = set()
         self.is_new = True  # it has just loaded the run's state
+        self.loaded = 0  # the updates in that
 
     def hand_in(self, step: int) -> HandIn | None:
         """All its batches for the step count, but those that are not finite and those on a false guess."""
@@ -56,8 +57,8 @@ class Worker:
                 parts.append(part)
         gradient = mean(state.model, [(part.gradient, part.weight) for part in parts])
         if draw.overlap and (parts or (calls and draw.global_batch)):  # a NaN that is handed in moves nothing
-            self.guesses[step + 1] = reference.guesses(draw, state, gradient, is_first=self.is_new)
-            self.is_new = False
+            self.loaded, self.is_new = state.updates if self.is_new else self.loaded, False
+            self.guesses[step + 1] = reference.guesses(draw, state, gradient, is_first=state.updates == self.loaded)
         weight = sum(part.weight for part in parts)
         return HandIn(gradient, weight, [index for part in parts for index in part.samples]) if weight else None
 

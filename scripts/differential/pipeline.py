@@ -98,6 +98,7 @@ def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
                 number, is_added = one.note["number"], one.note["is_added"]  # a repeat begins a sum of its own
                 told = [number for work in works for number in work["numbers"] if number in sound]
                 if number in told[: None if is_added else 1] if works else is_added or not own:
+                    own.pop(number, None)  # a step that was begun anew has another order
                     own[number] = one
         weight, tokens = member["weight"], sum(one.tokens for one in own.values())
         require(tokens == weight, f"{member['name']} weighs {weight} in step {receipt['step']}, its samples {tokens}")
