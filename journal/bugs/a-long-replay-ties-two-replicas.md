@@ -1,14 +1,15 @@
 # Two replicas that round differently tie for good after one was long alone
 
-**Open.** HANG
+**Fixed.** HANG
 
-**Found by** the simulator, in `ties --heavy` 610000888.
+**Found by** the simulator, in `ties --heavy` 610000888 and `ties` 610016481.
 
-**How it shows.** The last settled checkpoint is 46 steps old, and the later ones rest on one machine. Both replay from there, rounding adds up beyond the tolerance, and every step aborts.
-The receipts name the ways out: a third replica, or the organiser's word.
+**How it showed.** The last settled checkpoint was 46 steps old, and the later ones rested on one machine. Both replayed from there, rounding added up beyond the tolerance, and every step aborted.
 
-**Cause.** A nearer checkpoint would end it, but none is written behind the newest record, even if that is not settled.
+**Cause.** A nearer checkpoint ends such a tie, but none was written behind the newest record, even if that was not settled.
 
-**Not tried yet.** Let `retryStep` count from the last settled record, and a sound record be written behind unsettled ones.
+**Fix.** In a tie that recurs, the next attempt is halfway from the last settled checkpoint. It may be written behind unsettled ones, if it rests on two keys or the archive.
 
-**Test.** `TestTwoThatRoundDifferentlyAgreeAgainAfterOneWasLongAlone` is expected to fail.
+**Test.** `TestTwoThatRoundDifferentlyAgreeAgainAfterOneWasLongAlone`.
+
+**Cost.** None.

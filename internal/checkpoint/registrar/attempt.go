@@ -240,6 +240,9 @@ func (s *stage) retryStep() uint64 {
 		return s.step
 	}
 	step := s.newest().GetStep()
+	if s.isTied() { // all replay from there, and one machine's later checkpoints may lie beyond where they part
+		step = s.settled().GetSnapshot().GetStep()
+	}
 	for range max(1, s.rollbacks().Results(step, s.step)/2) {
 		step = s.rollbacks().Next(step)
 	}

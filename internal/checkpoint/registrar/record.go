@@ -46,11 +46,14 @@ func Weakest(record *pb.Checkpoint) pb.Checkpoint_Basis {
 	return slices.MinFunc(record.Files, func(a, b *pb.Checkpoint_File) int { return cmp.Compare(gradeOf(a.Basis), gradeOf(b.Basis)) }).Basis
 }
 
-// recorded is the grade of what the ledger has of the state after a step. Nothing is written behind the newest record.
+// recorded is the grade of what the ledger has of the state after a step. Behind the newest record, only a sound one is
+// written, to end a tie, and only past the last that is settled.
 func (l *line) recorded(step uint64) grade {
 	switch newest := l.newest(); {
 	case l.rollbacks().Results(newest.GetStep(), step) > 0:
 		return unrecorded
+	case step < newest.GetStep() && step > l.members[0].settled().GetSnapshot().GetStep() && slices.ContainsFunc(l.members, (*stage).isTied):
+		return single
 	case newest == nil || newest.Settled || step < newest.Step:
 		return sound
 	default:

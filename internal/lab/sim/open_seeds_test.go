@@ -21,14 +21,6 @@ func TestAPipelineRegainsItsSpeedOnceItsLinksHave(t *testing.T) {
 	}
 }
 
-func TestTwoThatRoundDifferentlyAgreeAgainAfterOneWasLongAlone(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "a-long-replay-ties-two-replicas", "no 2 rounds in a row have answered every peer; in round 62,")
-	if v := Run(610000888, nil, Ties.AsHeavy()).Violation; v != nil {
-		t.Error(v)
-	}
-}
-
 func TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 6, not 8")

@@ -67,6 +67,15 @@ func TestADigestThatChangesWhileItsOnlyHolderWaitsIsNotCommitted(t *testing.T) {
 	}
 }
 
+func TestTwoThatRoundDifferentlyAgreeAgainAfterOneWasLongAlone(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[uint64]Story{610000888: Ties.AsHeavy(), 610016481: Ties} {
+		if v := Run(seed, nil, story).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
 func TestAnArchivesOwnMishapPausesNoRun(t *testing.T) {
 	if v := Run(7000140, nil, Disks).Violation; v != nil {
 		t.Error(v)

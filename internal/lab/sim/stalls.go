@@ -17,7 +17,7 @@ type vigil struct {
 	respiteAt     time.Duration
 }
 
-// endStalls revokes an archive that is gone for good, once a stage waits for it.
+// endStalls revokes an archive that is gone for good, once a stage waits for it, or a step has aborted for want of it.
 func (w *world) endStalls(t *term) {
 	const every = 500 * time.Millisecond
 	if w.now < w.lookedAt+every {
@@ -26,6 +26,7 @@ func (w *world) endStalls(t *term) {
 	w.lookedAt = w.now
 	for stage, shown := range t.conductor.Glance(t.clock()).Stages {
 		if shown.Awaits == "" {
+			w.revokeLostArchives(w.ledger.receipt(stage, w.ledger.lastStep(uint32(stage))).GetAborted())
 			continue
 		}
 		w.say(t.name, "has stage %d wait, as %s", stage, shown.Awaits)
@@ -34,11 +35,15 @@ func (w *world) endStalls(t *term) {
 			continue
 		}
 		w.judge.noteStall(uint32(stage), every)
-		for id, m := range w.byID {
-			isGone := m.id != id || w.isArchiveLost
-			if isGone && strings.Contains(shown.Awaits, "revoke "+identity.FormatID(id)) && !slices.Contains(w.revoked, id) {
-				w.revoke(id)
-			}
+		w.revokeLostArchives(shown.Awaits)
+	}
+}
+
+func (w *world) revokeLostArchives(advice string) {
+	for id, m := range w.byID {
+		isGone := m.id != id || w.isArchiveLost
+		if isGone && strings.Contains(advice, "revoke "+identity.FormatID(id)) && !slices.Contains(w.revoked, id) {
+			w.revoke(id)
 		}
 	}
 }
