@@ -1,7 +1,6 @@
 package outside_test
 
 import (
-	"log/slog"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -14,7 +13,11 @@ import (
 // age leaves the ledger only its last two receipts, as thousands of steps would.
 func (s *swarm) age() {
 	killAll(s.coordinator)
-	l := testkit.Must(ledger.Open(s.ctx, ledger.Config{Dir: filepath.Join(s.dir, "run"), Address: s.address, Log: slog.New(slog.DiscardHandler)}))
+	var l *ledger.Ledger
+	testkit.Eventually(s, "the ledger free", func() bool { // the worker outlives its supervisor for a moment
+		l, _ = ledger.Open(s.ctx, ledger.Config{Dir: filepath.Join(s.dir, "run"), Address: s.address})
+		return l != nil
+	})
 	testkit.Check(s, l.Prune(s.ctx, records.Retention{ReceiptsPerStage: 2, ReceiptBytes: 1 << 20, NewestPlans: 64, Volunteers: 64}))
 	l.Close()
 	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
