@@ -25,6 +25,22 @@ stream that begins anew, and a codec that is too coarse.
 - The model is tiny and on a CPU. No dealt epoch ends, no framework's checkpoint is resumed, and there is one fault in a run.
 - With a fault, it accepts any drop or abort. A stream's samples of a step that went on without their trainer are not read again.
 - The first guess after a load may lack a hook that runs after the step. Only that one gradient is taken at other weights, and the reference allows it.
-- A script asks for the organiser's factor a moment before DiLoCo does. If it changes just then, a fresh draw fails falsely.
 
 ## Results
+
+It found two bugs, both now fixed: [most trainers' NaNs](bugs/most-trainers-nans-abort-a-step.md) and
+[a NaN under no label](bugs/a-nan-under-no-label-aborts-a-pipelines-step.md) each aborted a step. It found no wrong weight, and no sample that counted twice.
+
+| Draws | Passed | Declined | Failed | Why |
+| --- | --- | --- | --- | --- |
+| 243 fresh, before the fixes | 234 | 1 | 8 | 1 was the second bug, and 7 the test's own faults |
+| 76 fresh | 70 | 0 | 6 | in 5 the reference lacked DiLoCo's new use of the factor, and in 1 it took a repeated microbatch for the counted one |
+| 520 fresh, with both fixes | 499 | 1 | 20 | all the test's own: see below |
+| 24 fresh, with the test as it is | 24 | 0 | 0 | |
+
+Of those 20, the kept records of 17 pass the mended reference. It had mishandled a weightless first microbatch, the
+order of a step that was begun anew, and a guess before the first commit. In the other 3 the script had asked for the
+organiser's factor a moment before DiLoCo did. They pass with that one note changed, and so did a new run of them and 18
+like them, once the script noted what DiLoCo is told. No unbroken run of 500 has been made with the test as it is.
+
+A draw takes about 20 s, mostly waiting. One driver is bound by its interpreter beyond about 18 jobs. Four, with seven jobs each, made the 520 in seven minutes.

@@ -101,7 +101,8 @@ class LocalWorker(Worker):
             call = calls.popleft()
             require_weights(call, [task.flat(self.inner.model)], f"{self.life.name} in local step {taken} of {step}")
             if part := compute(draw, start, call):
-                self.inner.factor = call["factor"]
+                later = self.life.notes[self.life.notes.index(call) :]
+                self.inner.factor = next((note["factor"] for note in later if note["kind"] == "status"), 1)
                 self.inner = self.inner.stepped(
                     part.gradient, rate(draw, updates * draw.local_steps + taken), draw.clip
                 )

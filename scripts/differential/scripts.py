@@ -55,6 +55,14 @@ class Script:
         self.scaler = torch.amp.GradScaler("cpu", init_scale=2.0**18, growth_interval=5, enabled=draw.scaler)
         self.options: dict[str, Any] = {"global_batch": draw.global_batch, "local_steps": draw.local_steps}
         self._batches: list[list[int]] = []
+        if draw.fault == "factor":
+            vars(peer)["status"] = self._noted_status
+
+    def _noted_status(self) -> swarmweave.Status:
+        """A local step takes the organiser's factor as its peer knows it then. To ask beforehand would be a race."""
+        status = swarmweave.Peer.status(self.peer)
+        self.note("status", factor=status.learning_rate_factor)
+        return status
 
     def note(self, kind: str, **fields: object) -> None:
         with self.notes.open("a") as notes:
@@ -74,8 +82,7 @@ class Script:
         self.dawdle(optimizer.next_step)
         weights = task.flat(self.model).tolist()
         place = {"step": optimizer.next_step, "is_ahead": optimizer.steps_under_way > 0}
-        factor = self.peer.status().learning_rate_factor if self.draw.fault == "factor" else 1
-        self.note("call", **place, factor=factor, batches=self._batches, weights=weights, scale=self.scaler.get_scale())
+        self.note("call", **place, batches=self._batches, weights=weights, scale=self.scaler.get_scale())
         self._batches = []
 
     def note_end(self) -> None:
