@@ -30,7 +30,7 @@ func (j *judge) hadWeight(id uint64, stage uint32, step uint64) bool {
 // surelyVotes reports whether a peer has lately had a weight in the stage's average, and nothing can have struck it off since.
 func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
 	w := j.w
-	if p := w.running(id); w.isEnding || slices.Contains(w.revoked, id) || w.byID[id].gone || (p != nil && p.isForger()) {
+	if m := w.byID[id]; w.isEnding || slices.Contains(w.revoked, id) || m.gone || m.isForger() || j.hasMovedOn(id, r) {
 		return false
 	}
 	for step := r.Step; step > 1 && step+votingSteps > r.Step && slices.Contains(w.awake(r.Stage, step), id); step-- {
@@ -42,6 +42,12 @@ func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
 		}
 	}
 	return false
+}
+
+// hasMovedOn reports whether a peer has been called to another stage, which is ahead of this one.
+func (j *judge) hasMovedOn(id uint64, r *pb.Receipt) bool {
+	p := j.w.running(id)
+	return p != nil && p.member.Schedule() != nil && p.member.Schedule().Stage != r.Stage && p.member.Schedule().Step > r.Step
 }
 
 // mayVote is false of a newcomer: one that came after the stage's first commit, and has handed in no weight for an earlier step since.
@@ -61,9 +67,10 @@ type silence struct{ isPossible, isSure bool }
 func (j *judge) noteSilences(t *term, r *pb.Receipt) {
 	for _, id := range j.w.awake(r.Stage, r.Step) {
 		at, isHeard := t.heardAt[id]
+		isNamed := r.DropOf(id).GetReason() == pb.Drop_REASON_SILENT
 		j.silences[[2]uint64{id, r.Step}] = silence{
-			isPossible: !isHeard || j.w.now-at >= silentAfter || r.DropOf(id).GetReason() == pb.Drop_REASON_SILENT,
-			isSure:     j.w.now-max(at, t.reached[r.Stage], t.deafUntil) > silentAfter+time.Second,
+			isPossible: !isHeard || j.w.now-at >= silentAfter || isNamed,
+			isSure:     isNamed && j.w.now-max(at, t.reached[r.Stage], t.deafUntil) > silentAfter+time.Second,
 		}
 	}
 }

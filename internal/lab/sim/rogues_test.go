@@ -11,6 +11,11 @@ func TestSeedsWithALyingOwnerThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestTheGuardWrongsNobodyInStormsWithStates(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, States.WithGuard(), *seeds/20)
+}
+
 func TestRogueSeeds(t *testing.T) {
 	t.Parallel()
 	for _, story := range []Story{Rogues, Rogues.WithTarget()} {
