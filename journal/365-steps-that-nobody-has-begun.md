@@ -7,7 +7,7 @@ One struck after [3 s of silence](bugs/a-pause-aborts-a-lagging-stages-steps.md)
 
 - has said goodbye, or been revoked or moved on. One that left with the state has a deadline to come back.
 - has been silent for a deadline, and for 30 s at least if over 20 steps are at stake.
-- has no way to the state, or a trainer that has done nothing for a deadline, 20 s, and 20 steps of the foremost stage.
+- has no way to the state, or a trainer that has done nothing for a deadline, 5 minutes, and 20 steps of the foremost stage.
 
 The planner sends peers of later steps only to a stage that has nobody at work.
 
@@ -28,4 +28,4 @@ The planner sends peers of later steps only to a stage that has nobody at work.
 | To call nobody ahead early | The last peer of the stage ahead would leave without an heir. |
 
 **Cost.** A dead lagging stage is taken over after a deadline or 30 s, not 10.
-A trainer with a state that computes for longer than a deadline, while another stage does 20 steps, still passes for hung.
+A trainer with a state that computes for longer than a deadline and 5 minutes, while another stage does 20 steps, still passes for hung if that is [three times its usual pace](bugs/working-trainers-pass-for-idle.md), or under a new leader.

@@ -37,3 +37,4 @@ The cost is that, when an archive goes for good, such a stage's newest steps sta
 
 **Tried again, and undone.** In `1236fc14` a stage of one kept its steps. A model testing from outside then killed its disk, and all 118 steps were lost, where the old rule had skipped 52 and survived.
 A stage whose weights are all 0 [no longer skips](../365-steps-that-nobody-has-begun.md).
+One whose trainers compute for longer than a deadline and 5 minutes [may skip once under a new leader](working-trainers-pass-for-idle.md), by reading.

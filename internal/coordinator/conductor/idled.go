@@ -12,7 +12,10 @@ import (
 // A peer that has sat out a deadline, and this at least, is placed as one without a trainer. Less may be a script's start.
 const offWorkAfter = 20 * time.Second
 
-// So are all of a stage in which nobody has been heard for this long. Less may be a restart.
+// Without microbatches it must also have taken this many times as long as it usually does.
+const slowerBy = 3
+
+// A stage in which nobody has been heard for this long is off work too. Less may be a restart.
 const desertedAfter = 10 * time.Second
 
 // A sittingOut is how long the run has gone on while a peer's trainer neither took part, nor was catching up.
@@ -21,8 +24,15 @@ type sittingOut struct {
 	since   uint64 // the foremost stage's step
 	step    uint64 // its own stage's
 	stage   *stage
+	longest time.Duration // since its last hand-in
+	usual   time.Duration // between its hand-ins
 	idles   bool
 	offWork bool // it idles, or has deserted
+}
+
+// noteHandIn is for the end of a step, as a round may be over between two ticks.
+func (o *sittingOut) noteHandIn() {
+	o.usual, o.longest, o.lasted, o.stage = max(o.longest, o.usual/2), 0, 0, nil
 }
 
 // watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun. Stages that only average
@@ -45,7 +55,8 @@ func (c *Conductor) watchTrainers(now time.Time) {
 			if out.lasted += elapsed; seat.rests() || seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
 				out.lasted, out.since, out.step = 0, foremost, s.step
 			}
-			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
+			out.longest = max(out.longest, out.lasted)
+			isLeftBehind := out.lasted > slowerBy*out.usual && len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
 			out.idles = out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind)
 			offWork := out.idles || seat.hasDeserted(now)
 			if offWork != out.offWork {

@@ -14,6 +14,9 @@ import (
 // A plan begins beyond the foremost stage, and no peer goes back to an earlier step. So a stage that lags does its steps with
 // the peers that it has, and with the newcomers that package plans seats sooner. This file is for a stage that has nobody left, or one disk.
 
+// Nothing tells a hung trainer from one that computes, so its stage keeps its steps for this long at least.
+const longestComputing = 5 * time.Minute
+
 // skipToPlan aborts a step that nobody is left to begin, if a coming plan has somebody who waits to take the stage over.
 // In a pipeline the other stages wait too.
 func (s *stage) skipToPlan(now time.Time) bool {
@@ -81,7 +84,8 @@ func (s *stage) mayBegin(now time.Time, seat *seat) bool {
 	case s.isPipelined(), seat.last.GetLeaving():
 		return s.mayTrain(now, seat)
 	case seat.absence(now) == nil:
-		return !seat.sitsOut.idles && !seat.onlyAggregates() && s.mayTrain(now, seat)
+		mayCompute := seat.last.GetHasTrainer() && seat.sitsOut.lasted < longestComputing
+		return (mayCompute || !seat.sitsOut.idles) && !seat.onlyAggregates() && s.mayTrain(now, seat)
 	}
 	patience := s.deadline
 	if placement.IsFarBehind(s.step, s.plans.Newest().GetFirstStep()) {

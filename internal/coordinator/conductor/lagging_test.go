@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -196,6 +198,38 @@ func TestAResumeReachesTheStagesThatHaveNotRolledBack(t *testing.T) {
 		p.pass(t, 5*time.Second)
 		if p.finishStep(t, 1); p.steps[1] != 11 {
 			t.Errorf("%v: after the resume, the other stage is at step %d", state, p.steps[1])
+		}
+	}
+}
+
+// Each of its rounds is over between two ticks.
+func TestALaggingStageWhoseTrainersKeepTheirPaceSkipsNoStep(t *testing.T) {
+	for _, computes := range []time.Duration{2 * time.Second, 28 * time.Second} {
+		p := newParade([]uint64{1, 1}, []uint64{1, 2, 3, 4}, []uint64{7, 8})
+		p.giveStates(1, 7, 8)
+		decide := func(stage int) {
+			for _, id := range p.present(stage) {
+				p.reports[id].Number++
+				report := proto.CloneOf(p.reports[id])
+				report.HandIn = &pb.HandIn{Id: 7, Weight: 1}
+				p.Hear(p.now, conductor.Arrival{ID: id, Report: report})
+			}
+			if stage == 0 {
+				p.Tick(p.now)
+			}
+			p.steps[stage]++
+			p.Stored(p.now, &pb.Receipt{Stage: uint32(stage), Step: p.steps[stage], Plan: p.plan.Version})
+		}
+		for step := range uint64(90 * time.Second / computes) {
+			for range computes / (200 * time.Millisecond) {
+				p.pass(t, 200*time.Millisecond)
+				decide(0)
+			}
+			if p.steps[1] != 1+step {
+				t.Errorf("with %v a step, it has skipped from step %d to %d", computes, 1+step, p.steps[1])
+				break
+			}
+			decide(1)
 		}
 	}
 }

@@ -144,6 +144,9 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 		return
 	}
 	seat.missedStep, seat.lateIn = miss.Step, s.step
+	if !s.isPipelined() {
+		seat.sitsOut.noteHandIn()
+	}
 	if miss.Step+s.last.Aborts() >= s.step {
 		s.haste.CameLate(seat.id)
 	}

@@ -233,6 +233,7 @@ func (s *seat) awaits(receipt *pb.Receipt) bool {
 func (s *seat) learnFrom(receipt *pb.Receipt) {
 	if s.Known() {
 		s.handedInFor = receipt.Step
+		s.sitsOut.noteHandIn()
 	}
 	if s.Known() && s.stage.started() {
 		s.weightless, s.lateBy = s.Weight() == 0, max(0, s.stage.elapsed(s.handedInAt))
