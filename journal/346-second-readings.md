@@ -8,11 +8,11 @@ Where a rule outdated a test or a judge, a model that had written neither read i
 | `bundle_test.go` | It had lost its oversized binary file. | Restored |
 | `TestWhatIsSentIsWhatGitDoesNotIgnore` | It excused a clone in an ignored folder, which hid a leak. | The excuse is gone |
 | `TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline` | Its peers now get a result once nobody lacks a part. That is fair, but the old script, which never gave one, fails. | Left |
-| The simulator's `checkShortfall` | It counts dropped peers without a vote as missing, and no punctual newcomer as present. | Open |
-| `checkQuorum`, and the audit's `enough_weight` | They count members that have no vote. | Open |
-| `checkHold` | It excuses any key's hold after a shortfall. | Open |
-| `judge_disks.go` | One copy passes at a commit if the other members are faulted. | Open |
-| `judge_archive.go` | It accepts copies that have since gone, and resets its clocks on the product's word. | Open |
+| The simulator's `checkShortfall` | It counts dropped peers without a vote as missing, and no punctual newcomer as present. | [Replaced](370-stricter-judges.md) |
+| `checkQuorum`, and the audit's `enough_weight` | They count members that have no vote. | The simulator's is replaced |
+| `checkHold` | It excuses any key's hold after a shortfall. | Replaced |
+| `judge_disks.go` | One copy passes at a commit if the other members are faulted. | Replaced |
+| `judge_archive.go` | It accepts copies that have since gone, and resets its clocks on the product's word. | Replaced, but amid faults it still resets them |
 | The audit's `nothing_lost` | It excuses every unconfirmed member, and demands no archive. | Open |
 | `FuzzHear` | A volunteer no longer sends an archive's reports. With those, a run could stall. | Open |
 | `TestAPeerThatIsBack…`, in `pipeline` | It lost its case of an interrupted trainer. | Open |

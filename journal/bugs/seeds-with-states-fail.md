@@ -2,7 +2,7 @@
 
 **Open.** PROMISE
 
-**How it shows.** 22 of 53,394 fresh seeds fail, and 24 of 10,290 with overlap or editions. [Each is listed, with its cause where that is known](../245-fifty-thousand-seeds.md#the-other-46).
+**How it shows.** About one fresh seed in 500 fails: 53 of the last 25,536. [Their kinds are listed, with causes where those are known](../370-stricter-judges.md#the-53), as are [an earlier sweep's](../245-fifty-thousand-seeds.md#the-other-46).
 
 **To try.** Keep a deferred save across an aborted step. Let a member that has been moved report its saves of its last stage (K30).
 

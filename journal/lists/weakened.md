@@ -9,12 +9,12 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | W19 | Restored: 2 Gbit/s and 6 GB. It was not run at that size again. |
 | W20 | Restored: the guard's trials use the default sharing. |
 | W21 | Replaced: no weight is cut, and `NEWCOMER_TIMES` is gone. A false weight and a flipped sign have marked tests. |
-| W22 | Partly restored: the case is drawn again, but not for trainers that are really wrong. K13 has a marked test. |
-| W23 | Partly restored: only synced copies count (c9fc5747), and K78 is fixed. The excuse for late objections was not read again. |
-| W24 | Partly restored: the 3 s are gone, and `checkReplaced` counts the copies left. The forger's extra copy is open. |
+| W22 | Restored: the case is drawn regardless, and has two marked tests. |
+| W23 | Restored: only synced copies count, and K78 is fixed. A late objection is excused only if some machine rounds differently. |
+| W24 | Restored: the 3 s are gone, and `checkReplaced` counts the copies left. A forger passes for a copy only if it claims one. |
 | W25 | Partly restored: `checkGoodbye` judges each leaver. The other four are open. |
-| W26 | Open: one stage's work excuses all. |
-| W27 | Open: the raised limits stand. |
+| W26 | Open: one stage's work excuses all. They do all wait for it, but no narrower excuse was tried. |
+| W27 | Open: the raised limits stand. Meeting the old ones is work on speed. |
 | W28 | Open: the kill strikes at one moment only. |
 | W29 | Open: the joiners still come later. |
 | W30 | Open: resting peers are still spared. |
@@ -23,15 +23,15 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | W33 | Replaced by `TestALoneMembersDisputedResultCommitsOnlyIfAnotherWitnessBearsItOut`. |
 | W34 | Replaced by `TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt`, and the marked `TestAForcedOldDiskLosesNoReceipt`. |
 | W35 | Partly restored: any cut fails. The reference still takes the trainers' word for lost microbatches. |
-| W36 | Open: only `rogues` has the guard on. |
+| W36 | Replaced: `--guard` turns it on in any training story, in the suite and in `scripts/sweep`. Other seeds still run without it. |
 | W37 | Restored: the audit and the lab fail on any cut. |
-| W38 | Open: `isFooled` still passes a false mean that no member could see. |
-| W39 | Open: `wasFull` still lasts 11 s. |
+| W38 | Partly restored: any false mean fails the simulator. The lab was not read again. |
+| W39 | Restored: `wasFull` goes by the simulated disk, and 11 s, as it first did. |
 | W40 | Partly restored: `one_batch` compares the stages by the trainers' records. The allowance for each attempt is open. |
-| W41 | Open: a story still ends at its first violation. |
+| W41 | Partly restored: a story goes on after it has only lost time. Avoidable drops in storms are still only counted. |
 | W42 | Replaced by a marked test of one seed and its symptom. The seeds of promise 4 have none. |
 | W43 | Partly restored: two marks match the abort's reason, the third's bug is fixed, and Python's has its own exception. The slow joiner's still accepts any stall. |
 | W44 | Open: only one cause of a sound peer's drop has a marked test. |
-| W45 | Open: the suite runs neither. |
+| W45 | Restored: the suite runs eight short swarms of the audit, and thirteen planted bugs. |
 | W46 | Restored: `scripts/test` names every skipped test at its end. |
 | W47 | Partly moot, as the guard has no ceilings now. The refinement for noise is open. |
