@@ -6,7 +6,7 @@ One struck after [3 s of silence](bugs/a-pause-aborts-a-lagging-stages-steps.md)
 **Rule.** Outside a pipeline, such a step is aborted only if nobody is left to begin it, and a peer that answers waits to take the stage over. A peer is left unless it
 
 - has said goodbye, or been revoked or moved on. One that left with the state has a deadline to come back.
-- has been silent for a deadline, and for 30 s at least if over 20 steps are at stake.
+- has been silent for a deadline, and for 30 s at least if over 20 steps are at stake, or a new leader has yet to hear it.
 - has no way to the state, or a trainer that has done nothing for a deadline, 5 minutes, and 20 steps of the foremost stage.
 
 The planner sends peers of later steps only to a stage that has nobody at work.

@@ -17,6 +17,7 @@ In the simulator, with a deadline of 6 s, joiners come after 20 s:
 | Tried | Result |
 | --- | --- |
 | Only a falling lag counts as a gain | The audit's `spares` failed. With three joiners a result takes 9 s, so every respite ended before the first was whole. |
+| Any bytes count as a gain | In `hangs` 550, chatter kept a pause going for 40 s beside a hung trainer. Now it ends with the trainer's calls, and bytes count up to twice the lag. |
 | No round waits for a joiner that lacks over one result, in any run | Without microbatches, none of five fast joiners got in within 200 steps, where three do. |
 | Wait again at once for a joiner that has gained | No change in those five, nor in `ties` 8003167. |
 

@@ -88,7 +88,8 @@ func (s *stage) mayBegin(now time.Time, seat *seat) bool {
 		return (mayCompute || !seat.sitsOut.idles) && !seat.onlyAggregates() && s.mayTrain(now, seat)
 	}
 	patience := s.deadline
-	if placement.IsFarBehind(s.step, s.plans.Newest().GetFirstStep()) {
+	isUnheard := seat.last == nil // it may still follow the last leader
+	if isUnheard || placement.IsFarBehind(s.step, s.plans.Newest().GetFirstStep()) {
 		patience = max(patience, survey.SeatKeptFor)
 	}
 	return seat.mayComeBack() && now.Sub(seat.lastThereAt()) < patience

@@ -19,7 +19,7 @@ import (
 func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	sight := pursuit.Sight{
 		Life: v.last.Life, BeganAt: v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond), Goal: c.goalOf(v),
-		Sleeps: v.sleeps(), Silent: v.silence(now) != nil, Member: v.isInRound(),
+		Sleeps: v.sleeps(), Silent: v.silence(now) != nil, Member: v.isInRound(), Unattended: v.last.Standing.Unattended,
 	}
 	if sight.Goal != nil {
 		sight.Lag, sight.OpenFor = c.lag(v, sight.Goal), now.Sub(c.stages[sight.Goal.Stage].openedAt)

@@ -39,7 +39,7 @@ type Sight struct {
 	Lag     checkpoint.Lag
 	OpenFor time.Duration
 
-	Sleeps, Silent, Member bool
+	Sleeps, Silent, Member, Unattended bool
 }
 
 // Follow keeps the time from which the peer has been catching up, and reports whether it needs advice at once.

@@ -13,6 +13,7 @@ type respite struct {
 	beganAt, gainedAt time.Time
 	lackingBytes      uint64
 	receivedBytes     uint64 // since it last gained
+	creditedBytes     uint64 // since its lag last fell
 }
 
 // In deadlines: how long a respite goes on without a gain, and the longest.
@@ -63,20 +64,22 @@ func (p *Pursuit) considerRespite(s Step) {
 	}
 }
 
-// followRespite counts the bytes that arrive too, as a lag falls only by whole results.
+// followRespite counts the bytes that arrive too, as a lag falls only by whole results. Far more than it lacks are no fetch.
 func (p *Pursuit) followRespite(now time.Time, s Sight) {
 	r, open := &p.respites, p.respites.open
 	if open == nil {
 		return
 	}
-	if s.Lag.Bytes < open.lackingBytes || open.receivedBytes > s.Lag.ResultBytes/8 {
-		open.gainedAt, open.receivedBytes = now, 0
+	if s.Lag.Bytes < open.lackingBytes {
+		open.gainedAt, open.receivedBytes, open.creditedBytes = now, 0, 0
+	} else if all := open.creditedBytes + open.receivedBytes; open.receivedBytes > s.Lag.ResultBytes/8 && all <= 2*s.Lag.Bytes {
+		open.gainedAt, open.receivedBytes, open.creditedBytes = now, 0, all
 	}
 	switch open.lackingBytes = s.Lag.Bytes; {
 	case s.Silent:
 	case s.Lag.Bytes == 0:
 		p.attempts, r.vain = checkpoint.Attempts{}, r.vain+1 // unless it now becomes a member
-	case p.HasRespite(now):
+	case p.HasRespite(now) && !s.Unattended:
 		return
 	case r.leastBytes == 0 || s.Lag.Bytes < r.leastBytes:
 		r.leastBytes = s.Lag.Bytes

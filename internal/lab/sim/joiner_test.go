@@ -144,3 +144,17 @@ func TestFastJoinersBesideALoneSlowMemberGetIn(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipelineDoesNotPauseLongForAJoinerWhoseTrainerHangs(t *testing.T) {
+	t.Parallel()
+	if v := Run(550, nil, Hangs).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestALaggingStageThatStillFollowsTheLastLeaderSkipsToNoJoiners(t *testing.T) {
+	t.Parallel()
+	if v := Run(614, nil, Lagging).Violation; v != nil {
+		t.Error(v)
+	}
+}
