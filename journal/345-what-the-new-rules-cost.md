@@ -35,7 +35,21 @@ Each run took 1,940 to 2,170 core-seconds. The host slowed the new build's first
 The only abort was in a check of the command, on a busy machine, with four peers in two stages. One was killed just after its hand-in. That step aborted, as the stages had counted 4 and 8 microbatches of 8.
 The next took 5.5 s, where the four before had taken 0.2 to 0.6. That run was judged, and broke no promise.
 
+## 640 peers that only average
+
+`15125bd6` and `102ecf8b` ran the first two rounds of `commonweal-640-tenth` in turn, three times each, in the same kind of sandbox. The limit of 225 s was again too short: it ended one run of the old build before its report, and all three of the new one in round 2.
+
+| Build | Round 1, s | Round 2, s | Core-seconds | Judged |
+| --- | --- | --- | --- | --- |
+| `15125bd6` | at most 55.4 | at most 55.4 | 5,005 | No violation, but overloaded |
+| `102ecf8b` | 49.0 | over 53 | 5,483 | No |
+| `15125bd6` | 48.9 | 53.0 | 5,536 | No |
+| `102ecf8b` | 51.9 | over 45 | 5,782 | No |
+| `15125bd6` | at most 55.5 | at most 55.5 | 5,207 | No violation |
+| `102ecf8b` | 57.3 | over 45 | 6,036 | No |
+
+No round that ended was aborted. The new build was never the quicker, and used 11% more CPU by the medians, in runs that were 5% longer. So it may be slower, by an amount that these runs cannot give.
+
 ## Not done
 
-- A judged run of `real-job-160`, with all 40 steps, its full states and the leader's death.
-- `commonweal-640-tenth`. Two of its rounds take [over 5,000 core-seconds](208-cruising-on-a-slow-line.md), so six more runs did not fit.
+- A judged run of either scenario on the new build. `real-job-160` needs its 40 steps, its full states and the leader's death. Two rounds of the other need a limit of about 300 s.

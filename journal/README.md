@@ -226,3 +226,12 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Hearing of a batch that a scaler skips](342-overflows-on-a-guess.md)
 - [What the new rules cost](345-what-the-new-rules-cost.md)
 - [Second readings of the tests that the new rules changed](346-second-readings.md)
+- [A second for the archive](350-a-second-for-the-archive.md)
+- [One reader of Lightning's streams](355-one-reader-of-streams.md)
+- [The organiser's factor and local steps](356-the-factor-and-local-steps.md)
+- [An edition begins at its halt, on a settled checkpoint](360-an-edition-begins-at-its-halt.md)
+- [Steps that nobody has begun](365-steps-that-nobody-has-begun.md)
+- [A respite for joiners](366-a-respite-for-joiners.md)
+- [Every wait](367-every-wait.md)
+- [Stricter judges, and 25,536 fresh seeds](370-stricter-judges.md)
+- [A differential test of the clients](375-a-differential-test.md)

@@ -12,72 +12,44 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A member on a rough line gets its result after twice the floor](a-rough-line-gets-its-result-late.md)
 - [Two kinds of seed fail with overlap or a bound on the noise](seeds-with-overlap-or-noise-fail.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](a-wiped-stage-waits-for-the-organiser.md)
-- [A stage has no owner once the run's only one has been moved far ahead](an-only-owner-moves-on-early.md)
-- [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
-- [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
-- [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
-- [A member that is moved amid a change leaves its checkpoint unsettled](a-move-leaves-a-changes-checkpoint-unsettled.md)
 - [A sound peer can still be left out of a step](sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
 - [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
-- [A backup of `394f3b0` stalls if it is restored after the upgrade](a-backup-of-394f3b0-stalls-after-the-upgrade.md)
 - [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
 - [The organiser's word for an old disk loses receipts](a-forced-old-disk-loses-receipts.md)
-- [The first coordinator's old disk is believed while it is alone](a-founders-old-disk-is-a-second-bad-one.md)
-- [With overlap, a frame is sent under an older plan](a-frame-leaves-under-an-older-plan.md)
-- [A buffer that changes its shape crashes the trainer](a-growing-buffer-crashes-a-trainer.md)
-- [An optimizer that stops reading its rate misses the organiser's factor](a-hidden-rate-misses-the-factor.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
-- [An export of 50,000 tensors cannot begin a run](a-large-export-cannot-begin-a-run.md)
-- [An archive that starts late trusts the checkpoint that it finds](a-late-archive-audits-nothing-earlier.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
 - [A lone coordinator cannot tell that its log has lost its end](a-lone-log-loses-its-end.md)
-- [A short pause aborts a lagging stage's steps](a-pause-aborts-a-lagging-stages-steps.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
-- [A planted break of the sketches' check is not caught](a-planted-sketch-is-not-caught.md)
-- [A recipe that a restore has lost trains the model](a-recipe-that-a-restore-lost-trains-the-model.md)
-- [A refused trainer is served once another edition is coming](a-refused-trainer-is-served-before-an-edition.md)
-- [With overlap, a trainer's restart costs two steps](a-restart-with-overlap-costs-two-steps.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
-- [A second Ctrl-C leaves torchrun's workers](a-second-ctrl-c-leaves-torchruns-workers.md)
-- [A loop that skips `step()` can stay on a false guess](a-skipped-step-stays-on-a-false-guess.md)
-- [A slow downlink empties its stage](a-slow-downlink-empties-its-stage.md)
-- [A trainer that names no state may ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
-- [A stage whose vote on an edition's settings ties waits half an hour](a-tied-poll-waits-half-an-hour.md)
 - [A trainer that names no stage has its values counted in another](a-trainer-that-names-no-stage-is-believed.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
-- [An archive's invite cannot be withdrawn](an-archives-invite-outlasts-its-revoking.md)
-- [An archive's recurring error that no sketch shows is unseen](an-archives-unsketched-error-is-unseen.md)
 - [An export's running statistics are one machine's](an-exports-statistics-are-one-machines.md)
 - [An honest joiner with very different data can be suspended](an-honest-joiner-can-be-suspended.md)
 - [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
 - [A loss can use a weight of no stage unseen](an-unwatched-loss-uses-a-foreign-weight.md)
-- [Another codec stops the ready trainer's pipeline](another-codec-stops-a-pipeline.md)
-- [Switching between one trainer and several restarts the streams](another-count-of-trainers-restarts-the-streams.md)
 - [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
 - [bfloat16 replicas with unlike kernels agree for only 16 steps](bfloat16-replicas-part.md)
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
-- [Master weights outside an optimizer's state undo DiLoCo's outer step](hidden-master-weights-undo-the-outer-step.md)
 - [With overlap, lone members' checkpoints abort every fourth step](lone-members-checkpoints-abort-steps-with-overlap.md)
-- [Many packages at once outrun the speed limit](many-packages-outrun-the-speed-limit.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
 - [Without an archive, the first weights leave with their maker](no-archive-keeps-the-first-weights.md)
 - [A bound on the noise drops a dead member whose parts had arrived](noise-drops-a-safe-member.md)
 - [In a pipeline, one GPU's NaN spoils its machine's work](one-gpus-nan-spoils-a-pipelines-machine.md)
 - [One invite makes many keys](one-invite-makes-many-keys.md)
 - [Volunteers with another loss train along unnoticed](other-code-trains-along.md)
-- [Volunteers' own scripts wait for ever after a publish](own-scripts-wait-for-ever-after-a-publish.md)
 - [Rounds end late beside slow joiners, and on an overloaded machine](rounds-end-late-without-a-fault.md)
-- [With several loaders, Lightning reads its streams anew after a restart](several-loaders-repeat-their-streams.md)
 - [Two trainers that end unannounced, and then differ, leave no last checkpoint](unsaid-ends-leave-no-last-checkpoint.md)
-- [A second `fit` of one Lightning trainer begins its stream anew](a-second-fit-repeats-a-stream.md)
-- [Lightning trains the samples of a standing hand-in again](lightning-repeats-a-standing-hand-ins-samples.md)
-- [A resumed Lightning run skips the rest of a stream that has a length](lightning-skips-the-rest-of-a-sized-stream.md)
-- [The organiser's factor does not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
+- [A lone member's death near a change stalls a pipeline](a-death-in-a-halt-stalls-the-run.md)
+- [A link that was slow is paced as slow for the rest of a pipeline's step](a-link-that-was-slow-stays-slow.md)
+- [A restore reopens a poll, in which accepted trainers never vote](a-restore-reopens-a-poll-for-ever.md)
+- [An upgraded archive's old `model-files` reach other editions' exports](an-upgraded-archives-old-files-reach-exports.md)
+- [Some of the simulator's seeds with editions still fail](seeds-with-editions-that-still-fail.md)
+- [Peers that died in earlier steps still vote](the-long-dead-still-vote.md)
 
 ## Assumed, as no fix is possible
 
@@ -210,6 +182,15 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [One flipped bit had the schedule delete the last sound export](rotten-bit-publishes-an-older-model.md)
 - [A run ended without its archive, which was paused for 8 s](run-ends-while-the-archive-is-paused.md)
 - [Undoing an edition deleted the step before it](undoing-an-edition-deletes-the-step-before-it.md)
+- [A backup of `394f3b0` stalled if it was restored after the upgrade](a-backup-of-394f3b0-stalls-after-the-upgrade.md)
+- [A pipeline's step commits on the old word of a dead archive](a-dead-archives-deposit-counts.md)
+- [The first coordinator's old disk was believed while it was alone](a-founders-old-disk-is-a-second-bad-one.md)
+- [A lagging stage that is down to one peer gets no other, and dies with it](a-lone-lagging-peer-dies-with-its-stage.md)
+- [A leaver goes with its last stage's only result before it is asked](a-moved-leaver-goes-before-it-is-asked.md)
+- [A pause soon after an edition deleted the step before it](a-pause-deletes-the-step-before-an-edition.md)
+- [A restart set aside a checkpoint that was older than the receipts](a-restart-sets-an-aged-checkpoint-aside.md)
+- [An archive that returned had everybody delete the step before an edition](a-returning-archive-deletes-the-step-before-an-edition.md)
+- [A leaver trusted copies that its heirs had not read back](an-heirs-copy-is-not-read-back.md)
 
 ## Fixed: wrong answers
 
@@ -440,6 +421,30 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A head was thrown away if the config said that it was tied](untied-head-is-thrown-away.md)
 - [An upgrade accused sound volunteers](upgrade-with-a-script-accuses-volunteers.md)
 - [Biases and norms of two dimensions decayed](wide-biases-and-norms-decay.md)
+- [A digest that changes while its only holder waits is committed](a-changed-digest-commits.md)
+- [The schedule published an export that was damaged while it waited](a-damaged-export-is-published.md)
+- [A replica in doubt hands in without its replay](a-doubted-state-slips-past-its-replay.md)
+- [An optimizer that stops reading its rate misses the organiser's factor](a-hidden-rate-misses-the-factor.md)
+- [An archive that started late trusted the checkpoint that it found](a-late-archive-audits-nothing-earlier.md)
+- [A recipe that a restore has lost trains the model](a-recipe-that-a-restore-lost-trains-the-model.md)
+- [A refused script took the next published edition](a-refused-script-takes-the-next-edition.md)
+- [A global batch of 32 committed steps of one sample](a-replay-shrinks-the-global-batch.md)
+- [An export that was tried again kept the first try's configuration](a-retried-export-keeps-another-config.md)
+- [After a rewind, a replica loads its own wrong save in place of the checkpoint](a-rewind-loads-a-wrong-save.md)
+- [A flipped bit in a configuration was exported](a-rotten-config-is-exported.md)
+- [A second `fit` of one Lightning trainer begins its stream anew](a-second-fit-repeats-a-stream.md)
+- [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
+- [An archive's recurring error that no sketch showed was unseen](an-archives-unsketched-error-is-unseen.md)
+- [After an upgrade or a restore, an export had another edition's configuration](an-export-gets-another-editions-files.md)
+- [An upgraded run took another model and tokenizer](an-upgraded-run-takes-another-model.md)
+- [Switching between one trainer and several restarts the streams](another-count-of-trainers-restarts-the-streams.md)
+- [Master weights outside an optimizer's state undo DiLoCo's outer step](hidden-master-weights-undo-the-outer-step.md)
+- [Lightning trains the samples of a standing hand-in again](lightning-repeats-a-standing-hand-ins-samples.md)
+- [A resumed Lightning run skips the rest of a stream that has a length](lightning-skips-the-rest-of-a-sized-stream.md)
+- [Several trainers on a machine multiplied the first global batch](several-gpus-multiply-the-global-batch.md)
+- [With several loaders, Lightning reads its streams anew after a restart](several-loaders-repeat-their-streams.md)
+- [The organiser's factor does not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
+- [The schedule published a model that stopped short of an ended run's last step](the-schedule-stops-short-of-the-last-step.md)
 
 ## Fixed: security
 
@@ -553,6 +558,9 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [`shard` into a volume or a link threw its work away](shard-throws-its-work-away.md)
 - [A model that FSDP had sharded ended in a raw error of torch's](sharded-model.md)
 - [A SOCKS proxy crashed the trainer](socks-proxy-crashes-the-trainer.md)
+- [A buffer that changes its shape crashes the trainer](a-growing-buffer-crashes-a-trainer.md)
+- [Another codec stops the ready trainer's pipeline](another-codec-stops-a-pipeline.md)
+- [`backup` always failed with coordinators on three continents](backup-fails-between-continents.md)
 
 ## Fixed: hangs
 
@@ -563,7 +571,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A moved peer sits out more steps than it did](a-moved-peer-sits-out-more-steps.md)
 - [Old results fill a small disk in a run without a state](results-fill-a-small-disk-without-a-state.md)
 - [An archive's own mishap can pause the run](an-archives-mishap-pauses-the-run.md)
-- [Three seeds with states fail](three-seeds-with-states-fail.md)
+- [Three seeds with states failed](three-seeds-with-states-fail.md)
 - [A joiner beside a lone member replays all its unsettled steps](a-joiner-replays-a-lone-members-steps.md)
 - [With a bound, one slow link or full disk stopped a stage of two](a-bound-stops-a-stage-of-two.md)
 - [A crowd that joined after the first plan was never placed, and stopped every leader](a-crowd-is-never-placed.md)
@@ -669,6 +677,12 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [After a rewind behind the receipts, restarted volunteers never got in](rewind-behind-the-receipts-hangs.md)
 - [A `GradScaler` never left a guess that overflowed](scaler-never-leaves-a-false-guess.md)
 - [A replica whose weights had gone wrong was suspended, and never told to reload](wrong-weights-get-an-honest-peer-suspended.md)
+- [Two replicas that round differently tie for good after one was long alone](a-long-replay-ties-two-replicas.md)
+- [A loop that skips `step()` can stay on a false guess](a-skipped-step-stays-on-a-false-guess.md)
+- [A stage whose vote on an edition's settings ties waits half an hour](a-tied-poll-waits-half-an-hour.md)
+- [Fast joiners never get in beside a pipeline's lone slow member](fast-joiners-never-get-in.md)
+- [Volunteers' own scripts wait for ever after a publish](own-scripts-wait-for-ever-after-a-publish.md)
+- [A machine's two trainers refused each other for ever](two-trainers-refuse-each-other-for-ever.md)
 
 ## Fixed: other promises
 
@@ -764,7 +778,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Peers that started at once shared a folder](two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](untimed-newcomer-takes-the-whole-step.md)
 - [A stage whose trainers hung for good was mended, and then left to them again](overlap-mends-hung-stages-slowly.md)
-- [With overlap, a joiner beside a slow holder never got in](overlap-keeps-a-joiner-out-for-good.md)
+- [With overlap, a joiner beside a slow holder never gets in](overlap-keeps-a-joiner-out-for-good.md)
 - [With the organiser's weights, a recipe that named no types was refused](untyped-recipe-is-refused.md)
 - [A checkpoint was written one disk short](a-checkpoint-is-written-one-disk-short.md)
 - [A closed terminal left the trainer running](a-closed-terminal-leaves-the-trainer-running.md)
@@ -812,6 +826,29 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The last model waited up to an hour after its audit](the-last-model-waits-an-hour-after-its-audit.md)
 - [The README's `publish` was refused under `out/**`](the-readmes-folder-is-refused-under-an-ignore-all.md)
 - [The wildest gradient was never suspended](the-wildest-gradient-is-never-suspended.md)
+- [One dead peer held every step of a pipeline for 5 s](a-dead-peer-holds-every-step.md)
+- [With overlap, a frame is sent under an older plan](a-frame-leaves-under-an-older-plan.md)
+- [An archive that stayed full had a small stage abort step after step](a-full-archive-aborts-every-step.md)
+- [An export of 50,000 tensors cannot begin a run](a-large-export-cannot-begin-a-run.md)
+- [A member that is moved amid a change leaves its checkpoint unsettled](a-move-leaves-a-changes-checkpoint-unsettled.md)
+- [A NaN where no label counts aborts a pipeline's step](a-nan-under-no-label-aborts-a-pipelines-step.md)
+- [A short pause aborts a lagging stage's steps](a-pause-aborts-a-lagging-stages-steps.md)
+- [A refused trainer is served once another edition is coming](a-refused-trainer-is-served-before-an-edition.md)
+- [With overlap, a trainer's restart costs two steps](a-restart-with-overlap-costs-two-steps.md)
+- [A second Ctrl-C leaves torchrun's workers](a-second-ctrl-c-leaves-torchruns-workers.md)
+- [A slow downlink empties its stage](a-slow-downlink-empties-its-stage.md)
+- [An archive's invite cannot be withdrawn](an-archives-invite-outlasts-its-revoking.md)
+- [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
+- [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
+- [A stage has no owner once the run's only one has been moved far ahead](an-only-owner-moves-on-early.md)
+- [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
+- [The plan was not rebuilt when 5% of the peers left](five-percent-leave-without-a-plan.md)
+- [Many packages at once outrun the speed limit](many-packages-outrun-the-speed-limit.md)
+- [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
+- [One refused chunk has a disk pass for full long afterwards](one-refused-chunk-keeps-a-disk-full.md)
+- [The dead keep their votes when another stage aborts the step](the-dead-keep-their-votes-in-a-pipeline.md)
+- [The doctor ignored the speed limits and `bind`](the-doctor-ignores-the-limits.md)
+- [A lagging stage whose trainers are at work skips its steps](working-trainers-pass-for-idle.md)
 
 ## Fixed: tests and scripts
 
@@ -835,6 +872,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A sender of wild activations was now and then not suspended](a-wild-sender-that-works-alone.md)
 - [The lab's bad volunteers rested, and so could not misbehave](bad-volunteers-that-rest.md)
 - [A `rewind` just after some steps said that there was nothing to give up](a-rewind-misses-the-newest-steps.md)
+- [A planted break of the sketches' check is not caught](a-planted-sketch-is-not-caught.md)
 
 ## Refuted, or with no possible fix
 

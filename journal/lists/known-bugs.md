@@ -7,7 +7,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K1 | partly fixed | [A lone coordinator on an old disk decided committed steps again](../bugs/lone-old-disk-carries-on.md) | `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` |
 | K2 | open | [A lone coordinator cannot tell that its log has lost its end](../bugs/a-lone-log-loses-its-end.md) | no test |
 | K3 | open | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestTwoOldImagesWaitForAnOriginal` |
-| K4 | open | [The first coordinator's old disk is believed while it is alone](../bugs/a-founders-old-disk-is-a-second-bad-one.md) | `TestAFoundersOldDiskLosesNoReceipt` |
+| K4 | fixed | [The first coordinator's old disk is believed while it is alone](../bugs/a-founders-old-disk-is-a-second-bad-one.md) |  |
 | K5 | partly fixed | [The organiser's word for an old disk loses receipts](../bugs/a-forced-old-disk-loses-receipts.md); [A `--force` that was left in a variable held at every start](../bugs/force-holds-at-every-start.md) | `TestAForcedOldDiskLosesNoReceipt` |
 | K6 | partly fixed | [A step can be committed to one disk](../bugs/three-disks-can-be-one.md) | `TestNoStepCommitsToFewerThanThreeDisks` |
 | K7 | fixed | [A verdict that waited for the other stages committed on no disk, or with a revoked peer](../bugs/barrier-holds-a-stale-verdict.md) |  |
@@ -15,9 +15,9 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K9 | fixed | [Without an archive, a stage's steps went with its few workers](../bugs/resting-peers-keep-no-copy.md) |  |
 | K10 | fixed | [A replaced custodian deleted a copy on which a checkpoint counted](../bugs/a-replaced-custodian-deletes-a-counted-copy.md) |  |
 | K11 | fixed | [A checkpoint was written one disk short](../bugs/a-checkpoint-is-written-one-disk-short.md) |  |
-| K12 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | no test |
-| K13 | open | [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` |
-| K14 | partly fixed | [`export` succeeded with another model than the one asked for](../bugs/export-succeeds-with-another-model.md); [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | no test |
+| K12 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
+| K13 | open | [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep`, `TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep` |
+| K14 | partly fixed | [`export` succeeded with another model than the one asked for](../bugs/export-succeeds-with-another-model.md); [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep`, `TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep` |
 | K15 | fixed | [A replay through a rotten result cost the live state](../bugs/a-replay-costs-the-live-state.md) |  |
 | K16 | fixed | [A pipeline rolled back to a state that no disk had synced the way to](../bugs/replayed-results-are-not-synced.md) |  |
 | K17 | fixed | [`peer`, `archive` and `export` deleted the user's own files](../bugs/foreign-files-deleted.md) |  |
@@ -34,17 +34,17 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K28 | partly fixed | [A replica that hands in alone is believed](../bugs/lone-replica-is-believed.md) | `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut` |
 | K29 | open | [A mishap within the tolerance passes for rounding](../bugs/small-mishap-passes-for-rounding.md) | `TestAMishapWithinTheToleranceIsRefused` |
 | K30 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
-| K31 | partly fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) | `TestALateArchiveDoesNotPassOffWhatItFindsAsAudited` |
-| K32 | open | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) | no test |
+| K31 | fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) |  |
+| K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
-| K34 | open | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) | `TestNoGradientOfUnnamedWeightsCountsAfterARollback` |
-| K35 | open | [A trainer that names no stage has its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md) | no test |
+| K34 | fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) |  |
+| K35 | open | [A trainer that names no stage has its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md) | `test_values_that_name_no_stage_do_not_count_in_another_unawares` |
 | K36 | open | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
 | K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
-| K38 | open | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) | `test_master_weights_outside_the_state_follow_the_runs` |
-| K39 | open | [An optimizer that stops reading its rate misses the organiser's factor](../bugs/a-hidden-rate-misses-the-factor.md) | `test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate` |
+| K38 | fixed | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) |  |
+| K39 | fixed | [An optimizer that stops reading its rate misses the organiser's factor](../bugs/a-hidden-rate-misses-the-factor.md) |  |
 | K40 | open | [A change of weights that is undone within a task taints a pipeline](../bugs/an-undone-change-taints-a-pipeline.md) | `test_an_output_of_weights_that_were_changed_and_put_back_is_held` |
-| K41 | open | [An export's running statistics are one machine's](../bugs/an-exports-statistics-are-one-machines.md) | no test |
+| K41 | open | [An export's running statistics are one machine's](../bugs/an-exports-statistics-are-one-machines.md) | `test_an_export_has_the_statistics_of_all_machines` |
 | K42 | open | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
 | K43 | fixed | [One quick key committed alone, if the others computed for longer than the deadline](../bugs/a-quick-key-shuts-the-others-out.md) |  |
 | K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
@@ -60,9 +60,9 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K54 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K55 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K56 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
-| K57 | open | [The first trainer picks the values of a new head](../bugs/first-trainer-picks-other-new-tensors.md) | `test_the_first_trainer_does_not_choose_the_values_of_a_new_head` |
+| K57 | open | [The first trainer picks the values of a new head](../bugs/first-trainer-picks-other-new-tensors.md) | `test_the_first_trainer_does_not_choose_the_values_of_new_adapters` |
 | K58 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
-| K59 | open | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) | `TestAMemberWhoseDownloadNeverEndsAbortsNoStep` |
+| K59 | fixed | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) |  |
 | K60 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
 | K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
 | K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
@@ -75,49 +75,49 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K69 | open | [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](../bugs/a-lone-coordinator-waits-for-the-organiser.md) | `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` |
 | K70 | open | [A stage whose last steps are lost with all their holders waits for the organiser](../bugs/a-wiped-stage-waits-for-the-organiser.md) | `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` |
 | K71 | fixed | [`restore` asked nothing beside a live run, and made a run of three one of one](../bugs/a-restore-stops-the-live-run.md) |  |
-| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | no test |
-| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | no test |
-| K74 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | no test |
+| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
+| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
+| K74 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K75 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K76 | open | [Nobody can replay the steps of an earlier edition that had no published code](../bugs/own-scripts-cannot-replay-across-an-edition.md) | `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` |
-| K77 | partly fixed | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) | no test, for the tie that is left |
+| K77 | fixed | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) |  |
 | K78 | fixed | [An archive's own mishap can pause the run](../bugs/an-archives-mishap-pauses-the-run.md) |  |
 | K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
 | K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
 | K81 | open | [bfloat16 replicas with unlike kernels agree for only 16 steps](../bugs/bfloat16-replicas-part.md) | no test |
-| K82 | open | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) | `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead` |
-| K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | no test |
-| K84 | open | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | no test |
+| K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
+| K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |
+| K84 | open | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestARunBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
 | K85 | open | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | no test |
-| K86 | open | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) | no test |
+| K86 | fixed | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) |  |
 | K87 | open | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | `TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen` |
-| K88 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | no test |
-| K89 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | no test |
+| K88 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | `TestTwoSlowSendersCostNoSoundOwnerItsSlices` |
+| K89 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | `TestTwoSlowSendersCostNoSoundOwnerItsSlices` |
 | K90 | fixed | [A lone member waits for a slow archive past the deadline](../bugs/lone-member-waits-past-the-deadline.md) |  |
 | K91 | partly fixed | [A sound peer can still be left out of a step](../bugs/sound-peers-are-dropped.md) | `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` |
-| K92 | partly fixed | [A member behind a household's upload was dropped during a late repair](../bugs/a-household-makes-a-sound-member-late.md); [A sound peer can still be left out of a step](../bugs/sound-peers-are-dropped.md) | no test |
+| K92 | partly fixed | [A member behind a household's upload was dropped during a late repair](../bugs/a-household-makes-a-sound-member-late.md); [A sound peer can still be left out of a step](../bugs/sound-peers-are-dropped.md) | `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` |
 | K93 | fixed | [A peer that was paused amid its microbatches aborted a pipeline's step](../bugs/a-pause-aborts-a-pipelines-step.md) |  |
-| K94 | open | [With overlap, a trainer's restart costs two steps](../bugs/a-restart-with-overlap-costs-two-steps.md) | no test |
+| K94 | fixed | [With overlap, a trainer's restart costs two steps](../bugs/a-restart-with-overlap-costs-two-steps.md) |  |
 | K95 | open | [A lagging stage skipped steps, or kept the peers that were sent to it waiting](../bugs/lagging-stage-skips-steps.md) | `TestALaggingStageOfOneSkipsNoStep` |
-| K96 | open | [An edition can begin later than was printed](../bugs/an-edition-begins-later-than-was-printed.md) | `TestAnEditionBeginsAtTheStepOfItsHalt` |
-| K97 | open | [A member that is moved amid a change leaves its checkpoint unsettled](../bugs/a-move-leaves-a-changes-checkpoint-unsettled.md) | `TestAMemberThatIsMovedAmidAChangeStillChecksItsOldStage` |
-| K98 | open | [With overlap, an edition's first step aborts](../bugs/an-editions-first-step-aborts-with-overlap.md) | `TestWithOverlapAnEditionsFirstStepCommits` |
-| K99 | open | [A refused trainer is served once another edition is coming](../bugs/a-refused-trainer-is-served-before-an-edition.md) | no test |
+| K96 | fixed | [An edition can begin later than was printed](../bugs/an-edition-begins-later-than-was-printed.md) |  |
+| K97 | fixed | [A member that is moved amid a change leaves its checkpoint unsettled](../bugs/a-move-leaves-a-changes-checkpoint-unsettled.md) |  |
+| K98 | fixed | [With overlap, an edition's first step aborts](../bugs/an-editions-first-step-aborts-with-overlap.md) |  |
+| K99 | fixed | [A refused trainer is served once another edition is coming](../bugs/a-refused-trainer-is-served-before-an-edition.md) |  |
 | K100 | open | [A joiner fetches no result until it has a seat](../bugs/a-joiner-fetches-nothing-without-a-seat.md) | `TestAJoinerGetsAMissedResultBeforeItHasASeat` |
 | K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` |
-| K102 | open | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) | `TestOneSlowDownlinkDoesNotEmptyItsStage`, `TestJoinersOfARunThatOnlyAveragesGoWhereOthersHaveFallenSilent` |
+| K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
 | K103 | open | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
 | K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | no test |
 | K105 | partly fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | no test |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
-| K107 | open | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) | `test_a_run_begins_from_an_export_of_50_000_weights_with_their_moments` |
+| K107 | fixed | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) |  |
 | K108 | open | This version is untested on GPUs, macOS and Windows. | no test |
 | K109 | fixed | [A member behind a household's upload was dropped during a late repair](../bugs/a-household-makes-a-sound-member-late.md) |  |
 | K110 | fixed | [A write to the ledger gave up after 7 s, however long its caller allowed](../bugs/a-slow-disk-fails-a-patient-write.md) |  |
 | K111 | fixed | [`retire` failed though it had worked, and then said that there was no such coordinator](../bugs/a-slow-retirement-is-called-a-failure.md) |  |
 | K112 | fixed | [A sender of wild activations was now and then not suspended](../bugs/a-wild-sender-that-works-alone.md) |  |
 | K113 | open | [Two tests failed once each](../bugs/status-lags-behind-damage.md), and that was never reproduced. | no test |
-| K114 | open | [A planted break of the sketches' check is not caught](../bugs/a-planted-sketch-is-not-caught.md) | no test |
+| K114 | fixed | [A planted break of the sketches' check is not caught](../bugs/a-planted-sketch-is-not-caught.md) |  |
 
 ## Other open bugs
 
@@ -125,29 +125,14 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
-| [A short pause aborts a lagging stage's steps](../bugs/a-pause-aborts-a-lagging-stages-steps.md) | `TestAShortPauseAbortsNoStepOfALaggingStage` |
-| [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
-| [A recipe that a restore has lost trains the model](../bugs/a-recipe-that-a-restore-lost-trains-the-model.md) | `TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber` |
-| [A second Ctrl-C leaves torchrun's workers](../bugs/a-second-ctrl-c-leaves-torchruns-workers.md) | `TestAWorkerWithItsOwnSessionEndsWithItsScript` |
-| [A loop that skips `step()` can stay on a false guess](../bugs/a-skipped-step-stays-on-a-false-guess.md) | no test |
-| [An archive's invite cannot be withdrawn](../bugs/an-archives-invite-outlasts-its-revoking.md) | `TestAnArchivesInviteCanBeWithdrawn` |
-| [An archive's recurring error that no sketch shows is unseen](../bugs/an-archives-unsketched-error-is-unseen.md) | no test |
+| [A lone member's death near a change stalls a pipeline](../bugs/a-death-in-a-halt-stalls-the-run.md) | no test |
+| [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
+| [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
+| [A restore reopens a poll, in which accepted trainers never vote](../bugs/a-restore-reopens-a-poll-for-ever.md) | no test |
 | [An honest joiner with very different data can be suspended](../bugs/an-honest-joiner-can-be-suspended.md) | no test |
-| [Another codec stops the ready trainer's pipeline](../bugs/another-codec-stops-a-pipeline.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
-| [Switching between one trainer and several restarts the streams](../bugs/another-count-of-trainers-restarts-the-streams.md) | no test |
+| [An upgraded archive's old `model-files` reach other editions' exports](../bugs/an-upgraded-archives-old-files-reach-exports.md) | no test |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
-| [Many packages at once outrun the speed limit](../bugs/many-packages-outrun-the-speed-limit.md) | `TestManyConnectionsTakeNoMoreThanTheLimit` |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
-| [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | no test |
-| [Volunteers' own scripts wait for ever after a publish](../bugs/own-scripts-wait-for-ever-after-a-publish.md) | `TestAPollEndsThoughAllMembersRunTheirOwnScripts` |
-| [With several loaders, Lightning reads its streams anew after a restart](../bugs/several-loaders-repeat-their-streams.md) | `test_so_do_several_loaders_of_lightnings` |
-| [A backup of `394f3b0` stalls if it is restored after the upgrade](../bugs/a-backup-of-394f3b0-stalls-after-the-upgrade.md) | no test |
-
-## Found in the fixes to the client
-
-| Bug | Marked test |
-| --- | --- |
-| [The factor misses DiLoCo's local steps](../bugs/the-factor-misses-dilocos-scheduler.md) | `test_the_organisers_factor_is_on_the_rate_of_the_local_steps` |
-| [Lightning repeats a standing hand-in's samples](../bugs/lightning-repeats-a-standing-hand-ins-samples.md) | no test |
-| [Lightning cuts a sized stream short](../bugs/lightning-skips-the-rest-of-a-sized-stream.md) | no test |
-| [A second `fit` repeats a stream](../bugs/a-second-fit-repeats-a-stream.md) | no test |
+| [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
+| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | no test |
+| [Peers that died in earlier steps still vote](../bugs/the-long-dead-still-vote.md) | no test |

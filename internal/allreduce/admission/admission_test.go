@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const awaited = -1 // in place of a norm or a weight: the peer has not handed in
@@ -177,5 +178,23 @@ func TestPunctualNewcomersOutweighLateVotersAfterOneAbortIfTheyAreAsMany(t *test
 		if s.Last = abort; (s.Shortfall() == nil) != (newcomers == 2) {
 			t.Errorf("%d newcomers beside two late voters get %v", newcomers, s.Shortfall())
 		}
+	}
+}
+
+func TestTheDeadOfEarlierStepsAbortNoLaterOne(t *testing.T) {
+	testkit.KnownBug(t, "the-long-dead-still-vote", "for want of the long dead")
+	const alive = 4 // in each step the oldest dies, and one comes
+	last := after(withWeights(1, 1, 1, 1), admission.Stage{}).Last
+	for step := 1; step <= 8; step++ {
+		s := withWeights(slices.Repeat([]float64{1}, step+alive)...)
+		for i := range step {
+			s.Seats[i] = admission.Seat{ID: uint64(i), IsSilent: true, Drop: &pb.Drop{Reason: pb.Drop_REASON_SILENT}}
+		}
+		if s.Last = last; s.Shortfall() != nil {
+			t.Fatalf("step %d aborts for want of the long dead", step)
+		}
+		last = after(admission.Stage{Seats: s.Seats[step:]}, s).Last
+		last.Step = uint64(step)
+		s.NoteVoters(last)
 	}
 }

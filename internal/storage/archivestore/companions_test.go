@@ -78,3 +78,16 @@ func TestAnExportThatIsTriedAgainKeepsNoFileOfAnotherEdition(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles(t *testing.T) {
+	testkit.KnownBug(t, "an-upgraded-archives-old-files-reach-exports", "would get the files of edition 2")
+	store := Store{Dir: t.TempDir()}
+	testkit.Check(t, os.MkdirAll(store.Companions(), 0o700))
+	testkit.Check(t, os.WriteFile(filepath.Join(store.Companions(), "config"), []byte("2"), 0o600)) // as that release's script did
+	for edition := range uint64(3) {
+		testkit.Check(t, store.Checkpoints().Put(&pb.Checkpoint{Step: 4 + edition, Files: []*pb.Checkpoint_File{{Edition: edition, Basis: pb.Checkpoint_BASIS_ARCHIVE}}}))
+	}
+	if _, err := store.companionsOf(1, nil); err == nil {
+		t.Error("edition 1 would get the files of edition 2")
+	}
+}
