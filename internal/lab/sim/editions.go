@@ -47,7 +47,7 @@ func (w *world) watchHalt() {
 			w.judge.violate(plansInOrder, "step %d of stage %d commits, though an edition was to begin with step %d", last.Step, stage, w.haltStep)
 		}
 		for _, step := range []uint64{newestStep(w.judge.present(stage)), last.GetStep() - last.Aborts()} { // its record may come before the next look
-			if (step == newestStep(w.judge.present(stage)) || last.GetStep()+1 >= w.haltStep) && w.judge.isCurrent(stage, step) && !slices.Contains(w.boundaries, step) {
+			if w.haltStep != 0 && last.GetStep()+1 >= w.haltStep && w.judge.isCurrent(stage, step) && !slices.Contains(w.boundaries, step) {
 				w.boundaries = append(w.boundaries, step)
 			}
 		}

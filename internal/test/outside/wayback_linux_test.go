@@ -160,7 +160,9 @@ func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s.train(1, eve, mal) // with the archive there, neither side wins
 	s.finish(eve, mal)
 	s.coordinator.awaitLine(t, fmt.Sprintf("step=%d difference=", s.step))
+	s.await(eve.volunteer, "paused again", func(status trainer.Status) bool { return status.Paused })
 	s.wantRefusal("add --step 2", "export", "--dir=archive", "model")
+	s.wantExport(2, "--step=2")
 	eve.lie, mal.lie = 0, 0
 	s.rewind(2)
 	s.say("resume", "--dir=run")

@@ -1,7 +1,9 @@
 package link_test
 
 import (
+	"errors"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -22,9 +24,11 @@ func TestManyConnectionsTakeNoMoreThanTheLimit(t *testing.T) {
 		testkit.Check(t, server.SetWriteBuffer(1))                           // so a write waits for those before it to cross
 		testkit.Check(t, server.SetDeadline(time.Now().Add(10*time.Second))) // a write that is held back must end
 		for range 3 {
-			if _, err := server.Write(make([]byte, 10_000)); err != nil {
+			_, err := server.Write(make([]byte, 10_000))
+			if errors.Is(err, os.ErrDeadlineExceeded) {
 				return
 			}
+			testkit.Check(t, err)
 		}
 	}
 	t.Error("a megabyte has crossed a line that is limited to 100 bytes a second")
