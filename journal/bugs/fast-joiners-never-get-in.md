@@ -8,7 +8,7 @@
 
 **Cause.** That link gave each joiner less than the steps added, even if every round waited a deadline.
 
-**Fix.** The pipeline [pauses between two steps](../366-a-respite-for-joiners.md) until they are level. `spares` has its first deadline again, and all its peers got back in, in three runs of three. Two of those failed for [late rounds](rounds-end-late-without-a-fault.md).
+**Fix.** The pipeline [pauses between two steps](../366-a-respite-for-joiners.md) until they are level. `spares` has its first deadline again, and all its peers got back in, in four runs of four. Three of those failed for [late rounds](rounds-end-late-without-a-fault.md).
 
 **Tests.** `TestFastJoinersBesideALoneSlowMemberGetIn`, and `TestAJoinerThatNeverGainsStopsNoPipeline` for the bounds.
 

@@ -74,7 +74,7 @@ func (c *Conductor) watchSilence(now time.Time, elapsed time.Duration) {
 		if !s.isSilent(now) {
 			s.silentFor = 0
 		} else if hearsOne {
-			if s.silentFor == 0 && slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetLeaving() }) {
+			if s.silentFor == 0 && !c.isPipelined() && slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetLeaving() }) {
 				c.surveyor.NoteWorkers() // it waits for an heir
 			}
 			s.silentFor += elapsed
