@@ -43,14 +43,32 @@ func (c rewindCommand) Run(ctx context.Context) error {
 		_ = c.withdraw(ctx, waivers) // or else the pins lapse by themselves
 		return fmt.Errorf("nothing was given up, as %w", err)
 	}
-	return c.giveUp(ctx, waivers)
+	return c.giveUp(ctx, waivers, c.lastingRefusal(waivers))
+}
+
+// An overview trails the ledger by less than this.
+const someGlances = 3 * time.Second
+
+// A rewindRefusal is the leader's.
+type rewindRefusal struct{ error }
+
+// lastingRefusal reports one only once it has stood for a while, as one may show beside a rollback that is being stored.
+func (c rewindCommand) lastingRefusal(waivers []controls.Waiver) func(context.Context) error {
+	unrefusedAt := time.Now()
+	return func(ctx context.Context) error {
+		if _, err := c.answersTo(ctx, waivers); !errors.As(err, new(rewindRefusal)) {
+			unrefusedAt = time.Now()
+		} else if time.Since(unrefusedAt) > someGlances {
+			return err
+		}
+		return nil
+	}
 }
 
 var errNoLaterStep = errors.New("there is nothing to give up")
 
 // askForWaivers looks again if it finds no later step, as an overview trails the ledger by a glance.
 func (c rewindCommand) askForWaivers(ctx context.Context) ([]controls.Waiver, error) {
-	const someGlances = 3 * time.Second
 	for began := time.Now(); ; time.Sleep(askAgainAfter) {
 		all, overview, err := askForCheckpoints(ctx, c.Dir)
 		if err != nil {
@@ -129,7 +147,7 @@ func (c rewindCommand) answersTo(ctx context.Context, waivers []controls.Waiver)
 		switch answer := o.Checkpoints[w.Stage].Rewind; {
 		case answer == nil || answer.ID != w.ID:
 		case answer.Refusal != "":
-			return nil, errors.New(answer.Refusal)
+			return nil, rewindRefusal{errors.New(answer.Refusal)}
 		default:
 			answers = append(answers, *answer)
 		}

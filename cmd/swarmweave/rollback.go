@@ -59,7 +59,7 @@ func (c rollbackCommand) Run(ctx context.Context) error {
 		fmt.Printf("Nothing has changed. To give those steps up, repeat this with --yes --to %d.\n", change.Waivers[0].ToStep)
 		return nil
 	}
-	return c.giveUp(ctx, change.Waivers)
+	return c.giveUp(ctx, change.Waivers, func(context.Context) error { return nil })
 }
 
 func (c rollbackCommand) accept(ctx context.Context, losses []observe.Stall) error {
@@ -142,13 +142,16 @@ func (f controlFlags) withWord(ctx context.Context, waivers []controls.Waiver, a
 	return err
 }
 
-// giveUp returns once each stage has the receipt of its rollback.
-func (f controlFlags) giveUp(ctx context.Context, waivers []controls.Waiver) error {
-	return f.withWord(ctx, waivers, f.awaitRollbacks)
+// giveUp returns once each stage has the receipt of its rollback, or whyRefused has a reason.
+func (f controlFlags) giveUp(ctx context.Context, waivers []controls.Waiver, whyRefused func(context.Context) error) error {
+	return f.withWord(ctx, waivers, func(ctx context.Context, open []controls.Waiver) error {
+		return f.awaitRollbacks(ctx, open, whyRefused)
+	})
 }
 
-func (f controlFlags) awaitRollbacks(ctx context.Context, waivers []controls.Waiver) error {
+func (f controlFlags) awaitRollbacks(ctx context.Context, waivers []controls.Waiver, whyRefused func(context.Context) error) error {
 	for ; len(waivers) > 0; time.Sleep(askAgainAfter) {
+		refusal := whyRefused(ctx) // first, as a receipt overrules it
 		var last []trainer.Receipt
 		if err := askCoordinator(ctx, f.Dir, "/receipts?last=1", &last); err != nil {
 			return fmt.Errorf("no rollback of stage %d was seen; a holder may have come or gone, or the leader changed, "+
@@ -159,6 +162,9 @@ func (f controlFlags) awaitRollbacks(ctx context.Context, waivers []controls.Wai
 			if waivers, err = stillOpen(waivers, receipt); err != nil {
 				return err
 			}
+		}
+		if refusal != nil && len(waivers) > 0 {
+			return fmt.Errorf("no rollback of stage %d was seen, as %w", waivers[0].Stage, refusal)
 		}
 	}
 	return nil

@@ -37,12 +37,17 @@ func playWayBack(t *testing.T, losses ...observe.Stall) (string, func() []contro
 		case coordinator.CheckpointsPath:
 			return []observe.Checkpoint{{Step: 16}, {Step: 32, Settled: true}, {Step: 48, Settled: true}, {Step: 96, Settled: told.Load().Waivers != nil}}
 		case "/receipts":
+			if told.Load().Waivers[0].ToStep == 70 {
+				return []trainer.Receipt{{}}
+			}
 			return []trainer.Receipt{{Rollbacks: []trainer.Rollback{{ToStep: told.Load().Waivers[0].ToStep, AtStep: 101}}}}
 		}
 		var offer *observe.Rewind
 		if asked := told.Load().Waivers; asked != nil {
 			if offer = (&observe.Rewind{ID: asked[0].ID, OfferedAtMs: 1}); asked[0].ToStep == 60 {
 				offer = &observe.Rewind{ID: asked[0].ID, Refusal: "it has rotted"}
+			} else if asked[0].ToStep == 70 && asked[0].StalledAtMs != 0 {
+				offer = &observe.Rewind{ID: asked[0].ID, Refusal: "an edition has begun"}
 			}
 		}
 		return observe.Overview{
@@ -73,6 +78,7 @@ func TestARewindNeedsYesAndACheckpointThatSomebodyHolds(t *testing.T) {
 		{command: rewindCommand{To: 20, Yes: true}, refusal: "no checkpoint of step 20"},
 		{command: rewindCommand{To: 50, Yes: true}, want: []controls.Waiver{{ToStep: 50, LastStep: 100, StalledAtMs: 1, Rewinds: true}}},
 		{command: rewindCommand{To: 60, Yes: true}, refusal: "nothing was given up, as it has rotted"},
+		{command: rewindCommand{To: 70, Yes: true}, refusal: "was seen, as an edition has begun"},
 		{command: rewindCommand{To: 100, Yes: true}, refusal: "nothing to give up"},
 		{command: rewindCommand{To: 48, Yes: true, Stage: new(0)}, refusal: "go back together"},
 		{command: rewindCommand{To: 48, Yes: true, Stage: new(-1)}, refusal: "from 0 to 0"},

@@ -39,7 +39,8 @@ type holdings struct {
 	doubted int         // files that have just failed a read, and are being read again
 	marked  atomic.Bool // the store says on disk that the run has a state
 
-	refusal string // why the last recipe that a trainer gave was refused
+	accepted *pb.Recipe // by which the trainer was admitted, packed
+	refusal  string     // why the last recipe that a trainer gave was refused
 	// isRecalled says that the organiser has called for another edition since.
 	isRecalled bool
 	decoded    []decodedResult

@@ -17,6 +17,9 @@ func (p *Peer) obey(order *pb.Order) {
 	}
 	p.dossier.note(order.Testimony)
 	now := time.Now()
+	if given := p.state.accepted; order.Epoch != 0 && order.Epoch != p.epoch && given.GetEdition() > 0 {
+		p.running.Go(func() { p.confirmRecipe(given) })
+	}
 	if order.Introduce != p.introduce || order.Epoch != p.epoch {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
 		ring(p.reportBell)

@@ -42,7 +42,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 		return trainer.Reply{}, err
 	}
 	if len(c.Recipe) > 0 {
-		c.held.refusal = ""
+		c.held.refusal, c.held.accepted = "", packed
 		c.held.Admit(edition, c.Code != "")
 	}
 	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
@@ -77,6 +77,21 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 		if !sleep(c.ctx, time.Second) {
 			return nil, nil, c.ctx.Err()
 		}
+	}
+}
+
+// confirmRecipe asks a new conductor's ledger about an accepted one, as a restore may have lost its edition's settings.
+// If so, the trainer is of no edition until it has given its recipe again.
+func (p *Peer) confirmRecipe(accepted *pb.Recipe) {
+	again := pb.ShallowCopy(accepted)
+	again.Since = new(accepted.Edition) // it has not been started anew
+	reply, err := askCoordinator(&call{Peer: p, ctx: p.working}, pb.CoordinatorClient.CheckRecipe, again)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if isLost := reply.GetAwaited() || status.Code(err) == codes.FailedPrecondition; isLost && p.state.accepted == accepted {
+		p.state.accepted = nil
+		p.state.Admit(nil, len(accepted.Code) > 0)
+		p.announce()
 	}
 }
 

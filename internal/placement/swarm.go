@@ -164,6 +164,22 @@ func (p Plan) WithoutMoves(before Plan) Plan {
 	return p
 }
 
+// RefilledAsIn gives each empty stage one of the peers that another plan has there. It empties no stage for that.
+func (p Plan) RefilledAsIn(other Plan) Plan {
+	size := func(stage int) int { return len(slices.Concat(p.Stages[stage]...)) }
+	for stage, groups := range other.Stages {
+		for _, id := range slices.Concat(groups...) {
+			if size(stage) > 0 {
+				break
+			}
+			if from, isPlaced := p.StageOf()[id]; isPlaced && size(from) > 1 {
+				p = p.With(id, stage)
+			}
+		}
+	}
+	return p
+}
+
 // With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
 func (p Plan) With(id uint64, stage int) Plan {
 	with := p.Without(id)

@@ -181,6 +181,15 @@ def test_a_trainer_that_outlives_its_peer_is_not_taken_for_one_of_the_first_edit
     assert [receipt.edition for receipt in swarm.receipts() if not receipt.aborted] == [0, 0, 1, 1]
 
 
+def restore(swarm, backup, request):
+    folder, address = swarm._folder(0), swarm._get(0, swarmweave.local_swarm.OVERVIEW)["coordinators"][0]["address"]
+    swarm.leader().kill()
+    folder.rename(swarm.dir / "lost")
+    daemon.run("restore", backup, dir=folder, address=address)
+    swarm.coordinators[0] = daemon.Daemon("coordinator", swarm.dir / "restored.log", {}, dir=folder)
+    request.addfinalizer(swarm.coordinators[0].kill)
+
+
 def test_a_recipe_that_a_restore_has_lost_trains_nothing(swarm_of, request):
     swarm, ada = swarm_of(None, "ada")
     train(first := wrap(ada, FIRST), 2)
@@ -194,12 +203,7 @@ def test_a_recipe_that_a_restore_has_lost_trains_nothing(swarm_of, request):
         train(second, 3)
     lost = wrap(ada, CYCLE)
 
-    folder, address = swarm._folder(0), swarm._get(0, swarmweave.local_swarm.OVERVIEW)["coordinators"][0]["address"]
-    swarm.leader().kill()
-    folder.rename(swarm.dir / "lost")
-    daemon.run("restore", backup, dir=folder, address=address)
-    swarm.coordinators[0] = daemon.Daemon("coordinator", swarm.dir / "restored.log", {}, dir=folder)
-    request.addfinalizer(swarm.coordinators[0].kill)
+    restore(swarm, backup, request)
     swarm.control("set", recipe_from="ada")
     while "an edition begins" not in swarm.coordinators[0].log.read_text():
         time.sleep(0.1)
@@ -209,6 +213,21 @@ def test_a_recipe_that_a_restore_has_lost_trains_nothing(swarm_of, request):
         time.sleep(0.1)
     train(optimizer := wrap(ada, PLAIN), 4)
     assert optimizer.part.digest() == one_process([FIRST] * 2 + [PLAIN] * 2)
+
+
+def test_a_trainer_gives_its_recipe_again_if_a_restore_has_lost_its_editions_settings(swarm_of, request):
+    swarm, ada = swarm_of(None, "ada")
+    train(first := wrap(ada, FIRST), 2)
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(first, 3)
+    swarm.control("backup", backup := str(swarm.dir / "backup"), best_effort=True)
+    unheard = wrap(ada, SECOND)
+    restore(swarm, backup, request)
+    with pytest.raises(swarmweave.WrongRecipe, match="start the run's new script"):
+        train(unheard, 3)
+    train(optimizer := wrap(ada, PLAIN), 3)
+    assert optimizer.part.digest() == one_process([FIRST] * 2 + [PLAIN])
 
 
 def test_a_script_joins_a_lone_member_just_after_a_change(swarm_of):

@@ -23,7 +23,11 @@ func TestAnEditionBeginsOnASettledCheckpointOrWaits(t *testing.T) {
 		"one cannot replay":       {[]int{1}, func(s *swarm) { s.peers[0].CannotReplay = true }, nothing, []string{"3 ONCE?"}},
 		"two disagree":            {[]int{2}, func(s *swarm) { s.peers[1].wrong = true }, nothing, nil},
 		"only a newcomer is left": {[]int{2}, nothing, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, _ = true, true, s.join(0) }, nil},
-		"nobody is left":          {[]int{2}, nothing, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, s.config.Last[0].Stateful = true, true, true }, nil},
+		"a mover stands in": {[]int{2, 1}, nothing, func(s *swarm) {
+			s.peers[2].dead, s.peers[1].Stage = true, 1
+			s.peers[1].Standing = &pb.Standing{Computes: true, Trainer: &pb.Position{Stage: 1, Step: 3}}
+		}, []string{"3 SINGLE?", "3 SINGLE"}},
+		"nobody is left": {[]int{2}, nothing, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, s.config.Last[0].Stateful = true, true, true }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, c.members...)

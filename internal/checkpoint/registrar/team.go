@@ -121,7 +121,7 @@ func (s *stage) teams(step uint64) (teams []team) {
 	}
 	if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))
-	} else if len(members) == 1 && s.hasTrained(members[0], step) {
+	} else if len(members) == 1 && s.hasTrained(members[0], step) || s.hasStandIn(members, step) {
 		teams = append(teams, s.alone(members[0], step))
 	}
 	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
@@ -133,6 +133,15 @@ func (s *stage) teams(step uint64) (teams []team) {
 func (s *stage) hasTrained(p *Peer, step uint64) bool {
 	members := s.receipts[step].GetMembers()
 	return len(members) == 0 || slices.ContainsFunc(members, func(m *pb.Receipt_Member) bool { return m.Id == p.id() })
+}
+
+// hasStandIn reports whether a halted stage's only candidate has made the last step in another stage.
+// One more step would have it believed here, and a halted run makes none.
+func (s *stage) hasStandIn(members []*Peer, step uint64) bool {
+	return s.view.AtBoundary && len(members) == 1 && slices.ContainsFunc(s.stages, func(other *stage) bool {
+		_, wasMember := weighty(other.receipts[step])[members[0].id()]
+		return wasMember
+	})
 }
 
 func (s *stage) alone(p *Peer, step uint64) team {

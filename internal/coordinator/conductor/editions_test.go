@@ -14,17 +14,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// afterAMinute has three peers report from the first of two stages, while the second has nobody.
-func afterAMinute(controls *pb.Controls) (*conductor.Conductor, time.Time) {
-	now := time.Unix(1e9, 0)
+// afterAMinute has three peers report from the first of two stages, and any others from the second.
+func afterAMinute(controls *pb.Controls, others ...uint64) (*conductor.Conductor, time.Time) {
+	now, second := time.Unix(1e9, 0), &pb.Plan_Stage{}
+	if others != nil {
+		second.Groups = []*pb.Plan_Group{{Peers: others}}
+	}
 	c := conductor.New(now, conductor.Config{
 		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 120_000},
 		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
-		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Controls: controls, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2, 3}}}}, {}}}},
+		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Controls: controls, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2, 3}}}}, second}}},
 	})
 	for number := range uint64(600) {
 		now = now.Add(100 * time.Millisecond)
-		for id := uint64(1); id <= 3; id++ {
+		for _, id := range append([]uint64{1, 2, 3}, others...) {
 			c.Hear(now, conductor.Arrival{ID: id, Name: fmt.Sprint("p", id), Report: &pb.Report{Life: 1, Number: number + 1, Address: "open:7400", Hello: &pb.Hello{}}})
 		}
 		c.Tick(now)
@@ -34,13 +37,23 @@ func afterAMinute(controls *pb.Controls) (*conductor.Conductor, time.Time) {
 
 func TestMovesWaitUntilAnEditionHasBegun(t *testing.T) {
 	for coming, moves := range map[*pb.Edition]bool{nil: true, {Number: 1}: false} {
-		c, now := afterAMinute(nil)
+		c, now := afterAMinute(nil, 4)
 		c.Control(&pb.Controls{Version: 1, Coming: coming})
 		survey := c.Survey(now)
 		testkit.Check(t, survey.Place())
 		if plan := c.Propose(survey); len(plans.PeersIn(plan, 0)) < 3 != moves {
 			t.Errorf("while %v is coming, the stages are %v", coming, plan.Stages)
 		}
+	}
+}
+
+func TestAnEmptyStageGetsOnePeerThoughAnEditionIsComing(t *testing.T) {
+	c, now := afterAMinute(nil)
+	c.Control(&pb.Controls{Version: 1, Coming: &pb.Edition{Number: 1}})
+	survey := c.Survey(now)
+	testkit.Check(t, survey.Place())
+	if plan := c.Propose(survey); len(plans.PeersIn(plan, 0)) != 2 || len(plans.PeersIn(plan, 1)) != 1 {
+		t.Errorf("the stages are %v", plan.Stages)
 	}
 }
 

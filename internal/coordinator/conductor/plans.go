@@ -59,11 +59,11 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 }
 
 // withoutMoves keeps peers where they make the last step before a halt, as only a stage's present members compute its checkpoint.
-// That takes back a move which was planned for the halt's own step.
+// That takes back a move which was planned for the halt's own step. A stage that has nobody still gets one peer.
 func (c *Conductor) withoutMoves(placed placement.Plan) placement.Plan {
 	newest := c.plans.Newest()
 	halt := max(newest.GetFirstStep(), slices.Max(each(c.stages, (*stage).firstUnbegun)))
-	return placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1)))
+	return placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1))).RefilledAsIn(placed)
 }
 
 func (s *stage) front() plans.Front {
