@@ -7,7 +7,7 @@ A halt whose checkpoint could not be had was lifted for another step, and one th
 ## The rule
 
 - A halt is never lifted. Only the organiser ends it, by calling the edition off.
-- Nobody is moved or sent to rest meanwhile.
+- Nobody is moved or sent to rest meanwhile, except [one peer into an empty stage](bugs/a-death-in-a-halt-stalls-the-run.md).
 - The edition begins once the last state's checkpoint is settled.
 - A halted run makes no steps, so nothing would settle a lone member's. The organiser's command does, once all stages stand still and no better team is to be had.
 

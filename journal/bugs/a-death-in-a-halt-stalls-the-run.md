@@ -1,6 +1,6 @@
 # A lone member's death near a change stalls a pipeline
 
-**Open.** HANG
+**Fixed.** HANG
 
 **Found by** a model testing editions from outside.
 
@@ -8,4 +8,8 @@
 
 **Cause.** [No peer is moved during a halt](../360-an-edition-begins-at-its-halt.md), and one newcomer alone may not make its checkpoint.
 
-**Not tried yet.** Allow a move into an empty stage, and believe a mover that has trained in another. It has no test yet.
+**Fix.** At a halt, an empty stage gets one peer from a stage that has two or more. A member of the last step is believed alone in whichever stage it has made that step.
+
+**Test.** `TestAnEmptyStageGetsOnePeerThoughAnEditionIsComing`, and "a mover stands in" of `TestAnEditionBeginsOnASettledCheckpointOrWaits`. In one rerun on real processes, on a loaded machine, four steps had followed after 71 s.
+
+**Cost.** Both stages' files may rest on one machine each. A stage with only a newcomer, or a peer that was resting, [still holds the halt](../360-an-edition-begins-at-its-halt.md#cost).

@@ -8,8 +8,9 @@
 | --- | --- | --- |
 | `disks` 7138 | A halt never ends. | A stage has only one newcomer, who is not believed alone. That is [the rule's cost](../360-an-edition-begins-at-its-halt.md), and the simulator's organiser never calls an edition off. |
 | `ties` 7074, `disks` 610012844 | The same. | No team is drawn. Not traced further. |
-| `disks` 7012 | An edition begins a step after its checkpoint. | With every peer gone, it begins without a halt. They returned before its plan was stored. |
-| `ties` 7004 | A lone member's checkpoint passes for computed twice. | Amid its replay, it loaded that step's state. Not traced further. |
+| `disks` 7012 | An edition began a step after its checkpoint. Now a gradient of another state is counted, which is not traced. | With every peer gone, it begins without a halt. They returned before its plan was stored. |
+| `ties` 7004 | A lone member's checkpoint passes for computed twice. | [A late save of the first computation](a-late-save-passes-for-a-second-computation.md). |
+| `ties` 7064 | A lone member's checkpoint is settled too early, by the judge. | Not traced. |
 | `states` 7084, 7126 | The archive offers only an old export after the run's end. | Not traced. |
 
-**Test.** None is marked yet.
+**Test.** Only 7004 has a marked one.
