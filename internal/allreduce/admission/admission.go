@@ -29,8 +29,6 @@ type Seat struct {
 	LateIn uint64
 	// MissedFirstStep says that this was step 1, so it had a trainer then, though nobody knew.
 	MissedFirstStep bool
-	// Abstains says that its own peer has refused its input, as for a NaN. It might as well have given a weight of 0.
-	Abstains bool
 	// HasResigned says that it has left, finished, moved or been put out, or rests.
 	HasResigned, HasTrainer, IsSilent bool
 }

@@ -111,14 +111,6 @@ func TestShortfall(t *testing.T) {
 	}
 }
 
-func TestVotersWhoseOwnPeersRefusedTheirInputsCostNoStep(t *testing.T) {
-	s := keeping(1, pb.Drop_REASON_BAD_INPUT, after(withWeights(1, 1, 1), withWeights(1, awaited, awaited)))
-	s.Seats[1].Abstains, s.Seats[2].Abstains = true, true
-	if err := s.Shortfall(); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestANewcomerStandsInOnlyForAVoterThatIsSilent(t *testing.T) {
 	for _, areSilent := range []bool{false, true} {
 		s := keeping(2, pb.Drop_REASON_NO_HAND_IN, withWeights(1, 1, awaited, awaited))

@@ -44,14 +44,14 @@ func (s Stage) voters() map[uint64]uint64 {
 	return voters
 }
 
-// Shortfall says why the members and those who abstain are under half of the voters, or is nil. Ask once they have all handed in.
+// Shortfall says why the members are under half of the voters, or is nil. Ask once they have all handed in.
 // A step that falls short should take back whoever returns until its deadline, and abort then.
 func (s Stage) Shortfall() error {
 	voters := s.voters()
 	var members, slow, silent, newcomers int
 	for _, seat := range s.Seats {
 		switch _, votes := voters[seat.ID]; {
-		case votes && (seat.isMember() || seat.Abstains):
+		case votes && seat.isMember():
 			members++
 		case votes && seat.Drop.Reason == pb.Drop_REASON_TOO_SLOW:
 			slow++

@@ -15,7 +15,7 @@ func (s *stage) admission() admission.Stage {
 		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || seat.hasMovedOn() || seat.rests()
 		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
-			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1 && seat.absent, Abstains: seat.isOutForUnnamedInput() && !s.isPipelined(),
+			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1 && seat.absent,
 			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer() && seat.contributes(), IsSilent: isSilent,
 		}
 	})

@@ -57,8 +57,7 @@ func (s *stage) lastKeeper() *seat {
 }
 
 // blameLastKeeper ends the wait for that member past the deadline, which rests on its own word that it gets on. It must give
-// that word if it is heard at all, is not believed while it is on notice, and has no longer than an archive would.
-// No one liar can bring this about for another.
+// that word if it is heard at all, and is not believed while it is on notice. No one liar can bring this about for another.
 func (s *stage) blameLastKeeper(now time.Time) {
 	last := s.lastKeeper()
 	if last == nil {
@@ -67,15 +66,9 @@ func (s *stage) blameLastKeeper(now time.Time) {
 	s.oneShortAt = cmp.Or(s.oneShortAt, now)
 	saysNothing := !last.IsQuiet(now) && now.Sub(latest(last.progressAt, last.backAt, s.retriedAt, s.reprievedAt)) > commit.SilentAfter
 	isOverdue := s.elapsed(now) > s.deadline && now.Sub(s.oneShortAt) > commit.RoundTrips
-	hasHadItsTime := now.Sub(latest(s.oneShortAt, s.reprievedAt)) > s.timeForCopy()
-	if isOverdue && (saysNothing || hasHadItsTime || s.step <= last.onNoticeUntil) {
-		last.download.givenUp, last.download.lagging = true, last.download.lagging || !last.holds()
+	if isOverdue && (saysNothing || s.step <= last.onNoticeUntil) {
+		last.download.givenUp = true
 	}
-}
-
-// timeForCopy is how long a result that was made late has to reach another disk.
-func (s *stage) timeForCopy() time.Duration {
-	return max(s.deadline/2, commit.SilentAfter+commit.QuietAfter)
 }
 
 // describeMissingDisks goes after the reason for an abort at the hard end. If some members had the result on disk, it names

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -82,7 +83,7 @@ func (s *stage) hasWaitedOut(now time.Time, objection *warrant.Objection) bool {
 		s.objected, s.objectedAt = objection.Why, now
 	}
 	waited := now.Sub(latest(s.objectedAt, s.ripeAt, s.reprievedAt))
-	return s.elapsed(now) > s.deadline && waited > s.timeForCopy()
+	return s.elapsed(now) > s.deadline && waited > max(s.deadline/2, commit.SilentAfter+commit.QuietAfter)
 }
 
 // reconsider asks again about the commits that have yet to leave for the ledger: those that are about to, and those that wait

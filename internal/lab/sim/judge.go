@@ -115,7 +115,7 @@ func newJudge(w *world) judge {
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart][]uint64{}, firstEpochs: map[uint64]uint64{},
 		rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
-		admissions: admissions{refusals: map[[2]uint64]bool{}, heldAt: map[heldKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
+		admissions: admissions{heldAt: map[heldKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},

@@ -63,7 +63,6 @@ type offer struct {
 // admissions is what the judge keeps for these rules.
 type admissions struct {
 	offers    map[[2]uint64][]offer      // by peer and step
-	refusals  map[[2]uint64]bool         // likewise: whether it has said that it refused its own trainer's input
 	schedules map[[2]uint64]*pb.Schedule // the newest, by epoch and stage
 	swamped   [mostStages]bool           // an absurd majority has set the stage's scale
 	heldAt    map[heldKey]time.Duration

@@ -79,17 +79,6 @@ func hasResigned(d *pb.Drop) bool {
 	return slices.Contains([]pb.Drop_Reason{pb.Drop_REASON_LEFT, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_WRONG_RECIPE, pb.Drop_REASON_RESTING}, d.GetReason())
 }
 
-func (j *judge) noteRefusal(from *peer, report *pb.Report) {
-	if report.GetHandIn().GetRefused() != "" {
-		j.refusals[[2]uint64{from.id, report.Step}] = true
-	}
-}
-
-// abstains reports whether a peer is out for an input that it has itself refused. It is present, as with a weight of 0.
-func (j *judge) abstains(id uint64, r *pb.Receipt) bool {
-	return j.refusals[[2]uint64{id, r.Step}] && r.DropOf(id).GetReason() == pb.Drop_REASON_BAD_INPUT && !j.w.isPipelined()
-}
-
 // A turnout is a step's voters. A punctual newcomer stands in only for a silent one, which an abort would merely strike off.
 type turnout struct{ present, missing, silent, newcomers int }
 
@@ -106,10 +95,6 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 		}
 	}
 	for _, d := range r.Dropped {
-		if j.abstains(d.Id, r) && j.mayVote(d.Id, r) {
-			best.present++
-			continue
-		}
 		if hasResigned(d) || !j.surelyVotes(d.Id, r) {
 			continue
 		}
@@ -133,7 +118,7 @@ func (j *judge) checkShortfall(r *pb.Receipt) {
 		offers := j.offersOf(id, r)
 		isDeadIn := func(in *pb.Receipt) bool { return j.silences[[2]uint64{id, in.Step}].isSure }
 		wasDead := last.GetAborted() != "" && isDeadIn(last) && len(offers) == 0
-		switch isOut := r.DropOf(id) != nil && (len(offers) > 0 || !j.abstains(id, r)); {
+		switch isOut := r.DropOf(id) != nil; {
 		case isOut && !wasDead && (j.mayVote(id, r) || !hasVoters): // where nobody has a vote, all who hand in get one
 			if worst.missing++; isDeadIn(r) {
 				worst.silent++

@@ -35,7 +35,6 @@ type roundClock struct {
 }
 
 func (j *judge) heard(t *term, from *peer, report *pb.Report) {
-	j.noteRefusal(from, report)
 	l, now := &j.w.ledger, j.w.now
 	if t.epoch != l.epoch {
 		return

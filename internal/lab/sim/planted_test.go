@@ -355,8 +355,6 @@ func plantAll(t *testing.T, bugs []plantedBug, story Story, test string, against
 				count *= 100
 			} else if !slices.Contains(alwaysPlanted, bug.name) {
 				return
-			} else if bug.name == "a step commits with whoever is left" {
-				count *= 10 // one seed in 300 loses most of a stage at once
 			}
 			t.Parallel()
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", strconv.Itoa(count))
