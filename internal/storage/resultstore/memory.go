@@ -2,6 +2,7 @@ package resultstore
 
 import (
 	"io"
+	"io/fs"
 
 	"github.com/commonweal/swarmweave/internal/quick"
 )
@@ -26,6 +27,20 @@ func (f *File) ReadAt(b []byte, offset int64) (int, error) {
 	f.handle.RLock()
 	defer f.handle.RUnlock()
 	return f.File.ReadAt(b, offset)
+}
+
+// Name changes with such a move.
+func (f *File) Name() string {
+	f.handle.RLock()
+	defer f.handle.RUnlock()
+	return f.File.Name()
+}
+
+// Stat may be called during one too.
+func (f *File) Stat() (fs.FileInfo, error) {
+	f.handle.RLock()
+	defer f.handle.RUnlock()
+	return f.File.Stat()
 }
 
 // WriteAt waits for such a move, which would miss the bytes.
