@@ -50,14 +50,26 @@ class Reader:
         left_at = Place(*saved["place"]) if saved else start
         self.bookmark = Bookmark(peer, dataset, optimizer, left_at if saved and saved["of"] == self._owner else start)
         # Loaders that were given their states go on from the checkpoint. Others can only begin an epoch.
-        self._is_restored = STATES in restored and all(isinstance(each, _Stateful) for each in streams_of(trainer))
+        self._are_stateful = all(isinstance(each, _Stateful) for each in streams_of(trainer))
+        self._is_restored = STATES in restored and self._are_stateful
         self._place = left_at if self._is_restored else Place(self.bookmark.place.epoch)
         self._uncounted = progress.current.processed if self._is_restored and not progress.is_last_batch else 0
         self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
-        if self._place.epoch != trainer.current_epoch:
-            self._loop._last_train_dl_reload_epoch = self._place.epoch if self._is_restored else -float("inf")
+        if not self._place.samples:  # the epoch begins, with its hooks
+            self._loop.reset_restart_stage()
+        if self._place.epoch and (every := trainer.reload_dataloaders_every_n_epochs):
+            self._reload_as_of(self._place.epoch - self._place.epoch % every)
         _set(self._loop.epoch_progress.current, self._place.epoch)
         self._run, self._loop.epoch_loop.run = self._loop.epoch_loop.run, self._run_epoch
+
+    def _reload_as_of(self, epoch: int) -> None:
+        """The loaders were built for the checkpoint's epoch, and an unbroken fit would have them from this one."""
+        if not self._is_restored or self._place == Place(epoch):
+            _set(self._loop.epoch_progress.current, epoch)
+            self._is_restored, self._uncounted, self._states = False, 0, None
+            self._loop._last_train_dl_reload_epoch = -float("inf")
+            self._loop.setup_data()
+        self._loop._last_train_dl_reload_epoch = epoch
 
     def close(self) -> None:
         self._loop.epoch_loop.run = self._run
@@ -116,7 +128,7 @@ class Reader:
     def save(self, state: dict[str, Any]) -> None:
         """Completes the state of the fit's loop, in a checkpoint."""
         state[IN_CHECKPOINTS] = {"of": self._owner, "place": list(self._place)}
-        if not all(isinstance(stream, _Stateful) for stream in streams_of(self._trainer)):
+        if not self._are_stateful:
             state.pop(STATES, None)  # all begin the epoch again together
         elif self._states:
             state[STATES] = self._states

@@ -72,7 +72,7 @@ class Aborts(Exception):
 
 @pytest.mark.xfail(strict=True, raises=Aborts, reason="journal/bugs/most-trainers-nans-abort-a-step.md")
 def test_most_trainers_nans_cost_the_others_no_step(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben", "cai", deadline="15s")
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai", deadline="15s")
 
     def wrap(peer):
         torch.nn.init.zeros_((model := torch.nn.Linear(4, 1, bias=False)).weight)

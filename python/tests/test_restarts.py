@@ -254,3 +254,39 @@ def test_lightnings_clipping_by_value_is_in_the_recipe(swarm_of, runs, own, opti
 def test_a_modules_hook_that_no_replay_has_is_declined(swarm_of, hook):
     with pytest.raises(Error, match=hook):
         fit(swarm_of(None, "ada")[1], 1, type("Own", (Module,), {hook: lambda *_, **__: None})())
+
+
+@pytest.mark.parametrize("reloads_every", [1, 2])
+@pytest.mark.parametrize("loader", [torch.utils.data.DataLoader, Resumable])
+def test_a_resumed_epoch_has_its_own_hook_and_loader(swarm_of, tmp_path, loader, reloads_every):
+    class Sharded(Module):
+        begun = None
+
+        def train_dataloader(self):
+            self.shard = self.current_epoch // reloads_every
+            return loader(Stream())
+
+        def on_train_epoch_start(self):
+            self.begun = self.current_epoch
+
+        def on_train_batch_end(self, _, batch, __):
+            seen.append((self.begun, self.shard, int(batch["x"].argmax())))
+
+        def on_train_epoch_end(self):
+            if len(seen) % SIZE == 0:
+                self.trainer.save_checkpoint(file)
+
+    (_, ada), file, seen = swarm_of(None, "ada"), tmp_path / "last.ckpt", []
+    for steps in (15, 28):
+        settings = {"reload_dataloaders_every_n_epochs": reloads_every, **QUIET}
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **settings)
+        trainer.fit(Sharded(), ckpt_path=file if file.exists() else None)
+    assert seen == [(step // SIZE, step // SIZE // reloads_every, step % SIZE) for step in range(28)]
+
+
+def test_a_checkpoint_can_be_saved_after_a_validation(swarm_of, tmp_path):
+    _, ada = swarm_of(None, "ada")
+    trainer = fit(ada, 4, type("Validated", (Module,), {"validation_step": lambda *_: None})())
+    trainer.validate(trainer.model, torch.utils.data.DataLoader(Stream()), verbose=False)
+    trainer.save_checkpoint(file := tmp_path / "last.ckpt")
+    assert fit(ada, 6, resume=file).model.weight.tolist() == first(6)

@@ -33,3 +33,18 @@ func TestACodedResultReachesTheDiskOnlyIfItIsKeptOrTheMemoryIsUsedUp(t *testing.
 		t.Errorf("the disk has %q, and the handle %q", onDisk, read)
 	}
 }
+
+// The race detector judges this.
+func TestAResultCanBeLookedAtWhileItMovesToTheDisk(t *testing.T) {
+	store, _, err := resultstore.Open(t.TempDir())
+	testkit.Check(t, err)
+	store.MemoryBytes = 8
+	file, named := testkit.Must(store.New(1, 4, 4)), make(chan string)
+	go func() {
+		_, _ = file.Stat()
+		named <- file.Name()
+	}()
+	if testkit.Check(t, file.Keep()); <-named == "" {
+		t.Error("it had no name")
+	}
+}
