@@ -36,3 +36,6 @@ This is an exception to the rule that a step with under half of its voters abort
 A peer also refuses an input that is over `--max-norm`, unreadable or short. So full disks can leave one member alone only if trainers hand in files that they failed to write. They are told `bad_input`, and the average is that of the receipt's members.
 
 The audit's changes were read, and not run. Tests that were only added were not judged.
+
+The exception for refused inputs was then [taken back](bugs/most-trainers-nans-abort-a-step.md), with its changes to the judge and the plant. Its test is now `TestAMinorityCommitsNothingWhateverTheOthersWereDroppedFor`.
+Nobody else has read the last change to `TestMovesWaitUntilAnEditionHasBegun`.

@@ -235,3 +235,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Every wait](367-every-wait.md)
 - [Stricter judges, and 25,536 fresh seeds](370-stricter-judges.md)
 - [A differential test of the clients](375-a-differential-test.md)
+- [Second readings of the tests that changed after `c5232455`](376-second-readings.md)

@@ -44,12 +44,15 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Volunteers with another loss train along unnoticed](other-code-trains-along.md)
 - [Rounds end late beside slow joiners, and on an overloaded machine](rounds-end-late-without-a-fault.md)
 - [Two trainers that end unannounced, and then differ, leave no last checkpoint](unsaid-ends-leave-no-last-checkpoint.md)
-- [A lone member's death near a change stalls a pipeline](a-death-in-a-halt-stalls-the-run.md)
 - [A link that was slow is paced as slow for the rest of a pipeline's step](a-link-that-was-slow-stays-slow.md)
-- [A restore reopens a poll, in which accepted trainers never vote](a-restore-reopens-a-poll-for-ever.md)
 - [An upgraded archive's old `model-files` reach other editions' exports](an-upgraded-archives-old-files-reach-exports.md)
 - [Some of the simulator's seeds with editions still fail](seeds-with-editions-that-still-fail.md)
 - [Peers that died in earlier steps still vote](the-long-dead-still-vote.md)
+- [A second late archive exports steps that no archive has audited](a-second-late-archive-exports-unaudited-steps.md)
+- [An upgraded run takes an edition that adds a key to the model's configuration](an-upgraded-run-takes-an-added-key.md)
+- [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
+- [DiLoCo's steps that were computed in a pause keep the old factor](local-steps-in-a-pause-keep-the-old-factor.md)
+- [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
 
 ## Assumed, as no fix is possible
 
@@ -445,6 +448,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [With several loaders, Lightning reads its streams anew after a restart](several-loaders-repeat-their-streams.md)
 - [The organiser's factor does not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
 - [The schedule published a model that stopped short of an ended run's last step](the-schedule-stops-short-of-the-last-step.md)
+- [Lightning resumed an epoch with the last one's order or loader](a-resumed-epoch-has-the-last-ones-data.md)
 
 ## Fixed: security
 
@@ -561,6 +565,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A buffer that changes its shape crashes the trainer](a-growing-buffer-crashes-a-trainer.md)
 - [Another codec stops the ready trainer's pipeline](another-codec-stops-a-pipeline.md)
 - [`backup` always failed with coordinators on three continents](backup-fails-between-continents.md)
+- [Lightning could not save a checkpoint after `validate`](a-save-after-a-validation-crashes.md)
 
 ## Fixed: hangs
 
@@ -683,6 +688,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Fast joiners never get in beside a pipeline's lone slow member](fast-joiners-never-get-in.md)
 - [Volunteers' own scripts wait for ever after a publish](own-scripts-wait-for-ever-after-a-publish.md)
 - [A machine's two trainers refused each other for ever](two-trainers-refuse-each-other-for-ever.md)
+- [A lone member's death near a change stalls a pipeline](a-death-in-a-halt-stalls-the-run.md)
+- [A restore reopens a poll, in which accepted trainers never vote](a-restore-reopens-a-poll-for-ever.md)
 
 ## Fixed: other promises
 
@@ -841,10 +848,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
 - [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
 - [A stage has no owner once the run's only one has been moved far ahead](an-only-owner-moves-on-early.md)
-- [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [The plan was not rebuilt when 5% of the peers left](five-percent-leave-without-a-plan.md)
 - [Many packages at once outrun the speed limit](many-packages-outrun-the-speed-limit.md)
-- [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
 - [One refused chunk has a disk pass for full long afterwards](one-refused-chunk-keeps-a-disk-full.md)
 - [The dead keep their votes when another stage aborts the step](the-dead-keep-their-votes-in-a-pipeline.md)
 - [The doctor ignored the speed limits and `bind`](the-doctor-ignores-the-limits.md)
@@ -873,6 +878,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The lab's bad volunteers rested, and so could not misbehave](bad-volunteers-that-rest.md)
 - [A `rewind` just after some steps said that there was nothing to give up](a-rewind-misses-the-newest-steps.md)
 - [A planted break of the sketches' check is not caught](a-planted-sketch-is-not-caught.md)
+- [A result's name was read while it moved to the disk](a-results-name-is-read-as-it-moves.md)
 
 ## Refuted, or with no possible fix
 

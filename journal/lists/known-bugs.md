@@ -62,7 +62,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K56 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K57 | open | [The first trainer picks the values of a new head](../bugs/first-trainer-picks-other-new-tensors.md) | `test_the_first_trainer_does_not_choose_the_values_of_new_adapters` |
 | K58 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
-| K59 | fixed | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) |  |
+| K59 | open | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) | `TestAMemberWhoseDownloadNeverEndsAbortsNoStep` |
 | K60 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
 | K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
 | K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
@@ -125,14 +125,16 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
-| [A lone member's death near a change stalls a pipeline](../bugs/a-death-in-a-halt-stalls-the-run.md) | no test |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
-| [A restore reopens a poll, in which accepted trainers never vote](../bugs/a-restore-reopens-a-poll-for-ever.md) | no test |
+| [A second late archive exports steps that no archive has audited](../bugs/a-second-late-archive-exports-unaudited-steps.md) | no test |
 | [An honest joiner with very different data can be suspended](../bugs/an-honest-joiner-can-be-suspended.md) | no test |
-| [An upgraded archive's old `model-files` reach other editions' exports](../bugs/an-upgraded-archives-old-files-reach-exports.md) | no test |
+| [An upgraded archive's old `model-files` reach other editions' exports](../bugs/an-upgraded-archives-old-files-reach-exports.md) | `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles` |
+| [An upgraded run takes an edition that adds a key to the model's configuration](../bugs/an-upgraded-run-takes-an-added-key.md) | no test |
+| [DiLoCo's steps that were computed in a pause keep the old factor](../bugs/local-steps-in-a-pause-keep-the-old-factor.md) | no test |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
+| [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | no test |
-| [Peers that died in earlier steps still vote](../bugs/the-long-dead-still-vote.md) | no test |
+| [Peers that died in earlier steps still vote](../bugs/the-long-dead-still-vote.md) | `TestTheDeadOfEarlierStepsAbortNoLaterOne` |

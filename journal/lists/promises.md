@@ -6,6 +6,13 @@ Models that had not written the code made these checks, on real processes. *D* i
 
 | Promises | Commit | Check | Result |
 | --- | --- | --- | --- |
+| P108, P119 | 9f9dcf2a | The README's commands | Held |
+| P9, P116, P129, P132 | 8a6d32c0 | Five storms with 86 editions, and trials | Held in the storms. Five trials **broke** them, all since fixed. |
+| P11, P118, P130 | 89cd3624 | Trials of lagging stages, archives and exports | **Broken** in four ways, all since fixed |
+| P104, P113, P129 | 9f9dcf2a | Trials of Lightning, upgrades and DiLoCo | **Broken** in six ways, of which two are open |
+| P1, P2, P18, P41, P42, P50, P56, P62, P64, P159 | c5232455 | 14 storms, with 260 faults, 799 averages and 342 pipeline steps | Held |
+| P97, P103, P123, P168 | c5232455 | 555 steps of the ready trainer, DiLoCo and a global batch, under faults | The weights held. P103 and P123 **broke**, and are fixed. |
+| P74, P83, P130 to P135, P140 | c5232455 | Six storms with upgrades, and slow links | Held in the storms. Five trials **broke** them, and two are only partly fixed. |
 | P1 to P4, P7, P8, P18, P22, P35, P38, P50 | 1f363f45 | Three storms, with 400 faults and 1,114 averages recomputed | Held |
 | P41 to P43 | 1f363f45 | 152 pipeline steps of those storms | None was split. But 37 of 128 aborted with overlap, and 10 of 71 without. |
 | P5 | 1f363f45 | The storms | **Broken:** 8 rounds ended over 2 s late |
