@@ -130,7 +130,7 @@ The proofs and later finds that are not fixed.
 | [A second late archive exports steps that no archive has audited](../bugs/a-second-late-archive-exports-unaudited-steps.md) | no test |
 | [An honest joiner with very different data can be suspended](../bugs/an-honest-joiner-can-be-suspended.md) | no test |
 | [An upgraded archive's old `model-files` reach other editions' exports](../bugs/an-upgraded-archives-old-files-reach-exports.md) | `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles` |
-| [An upgraded run takes an edition that adds a key to the model's configuration](../bugs/an-upgraded-run-takes-an-added-key.md) | no test |
+| [An upgraded run takes an edition that adds a key to the model's configuration](../bugs/an-upgraded-run-takes-an-added-key.md) | `TestAnUpgradedRunsEditionAddsNothingToItsModel` |
 | [DiLoCo's steps that were computed in a pause keep the old factor](../bugs/local-steps-in-a-pause-keep-the-old-factor.md) | no test |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
