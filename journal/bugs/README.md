@@ -879,6 +879,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A `rewind` just after some steps said that there was nothing to give up](a-rewind-misses-the-newest-steps.md)
 - [A planted break of the sketches' check is not caught](a-planted-sketch-is-not-caught.md)
 - [A result's name was read while it moved to the disk](a-results-name-is-read-as-it-moves.md)
+- [A test's lying owner sometimes owned nothing](a-lying-owner-owns-nothing.md)
 
 ## Refuted, or with no possible fix
 
