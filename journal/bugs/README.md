@@ -53,6 +53,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [DiLoCo's steps that were computed in a pause keep the old factor](local-steps-in-a-pause-keep-the-old-factor.md)
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
+- [A late save passes for a lone member's second computation](a-late-save-passes-for-a-second-computation.md)
 
 ## Assumed, as no fix is possible
 
@@ -854,6 +855,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The dead keep their votes when another stage aborts the step](the-dead-keep-their-votes-in-a-pipeline.md)
 - [The doctor ignored the speed limits and `bind`](the-doctor-ignores-the-limits.md)
 - [A lagging stage whose trainers are at work skips its steps](working-trainers-pass-for-idle.md)
+- [A rewind just after a publish hangs, and blames the coordinator](a-rewind-amid-a-halt-blames-the-coordinator.md)
 
 ## Fixed: tests and scripts
 

@@ -125,6 +125,7 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
+| [A late save passes for a lone member's second computation](../bugs/a-late-save-passes-for-a-second-computation.md) | `TestASaveThatWasPutOffIsNoSecondComputation` |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
 | [A second late archive exports steps that no archive has audited](../bugs/a-second-late-archive-exports-unaudited-steps.md) | no test |
