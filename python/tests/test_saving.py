@@ -19,7 +19,7 @@ from torch._subclasses.fake_tensor import FakeTensor, FakeTensorMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from swarmweave import Error, PeerGone, devices, vectors
-from swarmweave.torch import Optimizer, Part, checkpoint, saver, sketch, usage
+from swarmweave.torch import Optimizer, Part, checkpoint, lookahead, saver, sketch, usage
 from swarmweave.torch.seal import Seal
 
 
@@ -111,6 +111,22 @@ def test_a_state_that_is_changed_while_it_is_copied_is_not_saved(swarm_of, slow_
     go.set()
     ada.finish_save()
     assert saved_states(ada, 1) == []
+
+
+def test_a_save_has_nothing_of_a_guess_that_is_made_and_undone_meanwhile():
+    model, sent = nn.Linear(4, 4), []
+    part = Part(model, torch.optim.AdamW(model.parameters()))
+    model(torch.ones(4)).sum().backward()
+    part.update()
+    true = [bytes(piece) for piece in saver._Source(part, Seal(part), {}).pieces()]
+    pieces = saver._Source(part, Seal(part), {}).pieces()
+    reader = threading.Thread(target=lambda: sent.extend(itertools.islice(pieces, len(true) - 1)))
+    part.optimizer.register_step_pre_hook(lambda *_: None)
+    part.optimizer.register_step_post_hook(lambda *_: reader.start() or reader.join(0.2))
+    copies = {weight: weight.detach().clone() for weight in model.parameters()}
+    lookahead.move_on(part, copies, {weight: torch.ones_like(weight) for weight in copies}, 1)
+    reader.join()
+    assert [bytes(piece) for piece in [*sent, *pieces]] == true
 
 
 def test_the_last_state_is_offered_again_to_a_peer_that_was_silent(swarm_of, monkeypatch):

@@ -133,7 +133,7 @@ class Lookahead:
 def _weights_after(step: Callable[[], None], part: Part, weights: list[torch.Tensor]) -> list[torch.Tensor]:
     """Hooks know the real optimizer and model, so no copy can take their step. It is taken, and undone."""
     undo, undo_draws = undo_of_step(part), note_draws({weight.device for weight in weights})
-    with contextlib.ExitStack() as afterwards:
+    with part.reading, contextlib.ExitStack() as afterwards:
         afterwards.callback(undo)
         afterwards.callback(undo_draws)
         afterwards.callback(setattr, part, "arithmetic", part.arithmetic)

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import threading
 from collections.abc import Iterator
 from dataclasses import InitVar, dataclass
 from typing import IO, Any, Protocol
@@ -89,6 +90,7 @@ class Part:
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
         self.guesser: torch.optim.Optimizer | None = None  # looks ahead in a copy's place, with overlap
+        self.reading = threading.RLock()  # another thread's. Whatever changes the state only for a while holds it too.
         self.figures: list[float] = []  # numbers that are averaged along with the gradients
 
     def weights(self) -> dict[str, torch.Tensor]:

@@ -40,7 +40,7 @@ class _Source:
         self._trained, self._frozen = list(part.parameters().values()), part.frozen()
         sealed = {*seal.tensors(), *self._frozen}
         self._small = {tensor: _on_host(tensor) for tensor in self.file.tensors if tensor not in sealed}
-        self._copies, self._loan, self._switching = self._small, contextlib.ExitStack(), threading.Lock()
+        self._copies, self._loan, self._switching = self._small, contextlib.ExitStack(), part.reading
 
     def shelter(self, peer: Peer) -> None:
         """Copies the trained weights into the hand-in's memory, and the frozen ones unless an earlier save has."""
