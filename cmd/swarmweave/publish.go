@@ -31,7 +31,7 @@ type publishCommand struct {
 	By      string   `required:"" placeholder:"NAME" help:"Whose code it is. Volunteers are shown this."`
 	Python  string   `safeguard:"" placeholder:"VERSION" help:"The Python to run it on, such as 3.12. The default is: any from 3.11 on."`
 	Exclude []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Also leave out files and folders with such a name or path, as '*.csv' or data. Hidden files and keys always are."`
-	Include []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Send files with such a name or path although they are no text, and so may hide a secret."`
+	Include []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Send files with such a name or path although they are no text, and so may hide a secret. FILE:LINE sends a line that only looks like a password in a URL."`
 	// Off by default, as it publishes nothing. Turn it on to see what volunteers would get (journal/212-published-code.md).
 	DryRun bool `safeguard:"" help:"Only list the files, and pin the requirements."`
 }

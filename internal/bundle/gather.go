@@ -32,14 +32,15 @@ type Selection struct {
 	// Opaque are the files that are no text, and that nobody has named. Any of them might be a packed secret.
 	Opaque []string
 
-	folder string
-	total  tally
+	folder   string
+	included patterns
+	total    tally
 }
 
 // Gather selects from a folder, which is given by its absolute path.
 func Gather(ctx context.Context, folder string, exclude, include []string) (s *Selection, err error) {
 	excluded, included := patternsOf("--exclude", exclude, folder), patternsOf("--include", include, folder)
-	s = &Selection{Files: map[string]File{}}
+	s = &Selection{Files: map[string]File{}, included: included}
 	if s.folder, err = filepath.EvalSymlinks(folder); err != nil {
 		return nil, err
 	}
@@ -121,7 +122,24 @@ func (s *Selection) take(name string, isNamed bool) error {
 		return fmt.Errorf("with %q %w", name, err)
 	}
 	s.Files[name] = file
-	return CheckPublic(name, file.Data)
+	return s.check(name, file)
+}
+
+// check refuses a secret, and each line in doubt that --include has not named.
+func (s *Selection) check(name string, file File) error {
+	doubts, err := doubtsIn(name, file.Data)
+	if doubts = slices.DeleteFunc(doubts, s.included.name); err != nil || len(doubts) == 0 {
+		return err
+	}
+	if !file.isText() && !s.included.match(name) {
+		doubts = slices.Insert(doubts, 0, name)
+	}
+	var flags strings.Builder
+	for _, place := range doubts {
+		fmt.Fprintf(&flags, " --include %q", place)
+	}
+	return fmt.Errorf("%q may have a password in a URL, which every volunteer would get: take that out, or leave the file out with --exclude. "+
+		"If these lines have no secret, add%s", name, &flags)
 }
 
 // TakeNamed adds the opaque files that the command or the pinned requirements name. It refuses to leave out one that

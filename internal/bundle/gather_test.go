@@ -209,13 +209,35 @@ func TestSecretsAreFoundInAllTheirForms(t *testing.T) {
 		"ASIA" + strings.Repeat("X", 16): true, "ghr_" + strings.Repeat("x", 76): true, "PuTTY-User-Key-File-3: ssh": true,
 		"---- BEGIN SSH2 ENCRYPTED PRIVATE KEY ----": true, string(zipped(token)): true, string(zipped(string(gzipped(token)))): true,
 		"pg://ada:it's@db": true, "pg://ada:$9-a@db": true, "pg://ada:a#1@db": true, "pg://ada:a[1]?|@db": true, `"pg:\/\/ada:word@db"`: true,
-		"pg://ada:$WORD@db": false, "'pg://ada:'+word+'@db'": false, "pg://ada:[YOUR-WORD]@db": false, "pg://ada:%(word)s@db": false,
-		"['http://host:80','ada@lab.org']": false, "http://host:80?to=ada@lab.org": false,
-		"pg://ada:${WORD}@db": false, "pg://{user}:{word}@db": false, "pg://ada:<word>@db": false, "pg://%s:%s@db": false,
-		`["http://host:80","ada@lab.org"]`: false, "https://host:80/@ada": false, string(zipped("plain")): false,
+		"pg://ada:$word@db": true, "pg://ada:a/b@db": true, "pg://ada:a b@db": true, `pg://ada:a"b@db`: true, "pg://ada:12/b@db": true,
+		"pg://ada:${WORD:-word}@db": true, "pg://{user}:word@db": true, "pg://ada:<word>@db": true, `pg:\\/\\/o'hara:word@db`: true,
+		"http://host:80\n@cache": false, `{"at":"http://host","by":"ada@lab.org"}`: false, `{"://":7,"@":8}`: false,
+		"ssh://git@host:22/code": false, "https://host/@ada": false, string(zipped("plain")): false,
 	} {
 		if err := CheckPublic("file", []byte(text)); (err != nil) != isSecret {
 			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestALineInDoubtGoesOnlyIfItIsNamed(t *testing.T) {
+	const line = "pg://{user}:{word}@db\n"
+	folder := onDisk(t, fstest.MapFS{"db.py": {Data: []byte(line + "\n" + line)}, "own.gz": {Data: gzipped(line)}})
+	for given, lacking := range map[string]string{
+		"db.py *":                         `add --include "db.py:1" --include "db.py:3"`,
+		"db.py:1":                         `add --include "db.py:3"`,
+		"db.py:1 db.py:3":                 `add --include "own.gz" --include "own.gz:1"`,
+		"db.py:1 db.py:2 db.py:3":         `"db.py:2" matches nothing`,
+		"db.py:1 db.py:3 own.gz own.gz:1": "",
+	} {
+		s, err := Gather(t.Context(), folder, nil, strings.Fields(given))
+		if err == nil {
+			err = s.TakeNamed(Manifest{Command: []string{"own.gz"}})
+		}
+		if lacking == "" {
+			testkit.Check(t, err)
+		} else {
+			wantError(t, err, lacking)
 		}
 	}
 }

@@ -35,11 +35,20 @@ func patternsOf(flag string, values []string, folder string) (all patterns) {
 	return all
 }
 
-func (ps patterns) match(name string) (matches bool) {
+func (ps patterns) match(name string) bool {
+	return ps.fit(func(reading string) bool {
+		return reading == name || reading == "**/"+path.Base(name) || doublestar.MatchUnvalidated(reading, name)
+	})
+}
+
+// name is match without wildcards.
+func (ps patterns) name(name string) bool {
+	return ps.fit(func(reading string) bool { return reading == path.Clean(name) })
+}
+
+func (ps patterns) fit(fits func(reading string) bool) (matches bool) {
 	for _, p := range ps {
-		if slices.ContainsFunc(p.readings, func(reading string) bool {
-			return reading == name || reading == "**/"+path.Base(name) || doublestar.MatchUnvalidated(reading, name)
-		}) {
+		if slices.ContainsFunc(p.readings, fits) {
 			p.hasMatched, matches = true, true
 		}
 	}

@@ -28,52 +28,57 @@ var secrets = map[string]*regexp.Regexp{
 	"an AWS key":             regexp.MustCompile(`A[KS]IA[A-Z0-9]{16}\b`),
 }
 
-var (
-	// People do not escape a password, so it is all up to the @. JSON may escape the slashes.
-	urlPassword = regexp.MustCompile(`:\\?/\\?/[\pL\w.%~+@$!-]*:([^\s/"@]+)@`)
-	// A variable, a template's field, a format's verb, strings being joined, or a port with what follows it.
-	noPassword = regexp.MustCompile(`^(\\?\$([A-Za-z_]\w*|env:\w+|\d|\(.*\))|[$#%]?\{.*\}|<.*>|&lt;.*&gt;|\[[A-Za-z_-]+\]|%(\(\w+\))?[a-z]|%[A-Z_]+%|'.*'|\d+(['\x60][,:\])].*|\?\w+=.*))$`)
-)
+// People do not escape a password, so it may be anything up to an @ on its line. No form tells it from a variable's
+// name or from a port and what follows. JSON may escape the slashes.
+var urlPassword = regexp.MustCompile(`:\\*/\\*/[^\s/"]*:.+@`)
 
-// secretIn says what secret a text has, if any.
-func secretIn(text []byte) string {
-	for what, form := range secrets {
-		if form.Match(text) {
-			return what
-		}
-	}
-	for _, found := range urlPassword.FindAllSubmatch(text, -1) {
-		if !noPassword.Match(found[1]) {
-			return "a password in a URL"
-		}
-	}
-	return ""
-}
-
-// CheckPublic refuses data that has a secret of a well-known form. It looks into zip and gzip files, as wheels are.
+// CheckPublic refuses data that has a secret of a well-known form, or what may be a URL's password.
 func CheckPublic(name string, data []byte) error {
-	left := int64(MostUnpackedBytes)
-	return search(name, data, &left)
+	doubts, err := doubtsIn(name, data)
+	if err == nil && len(doubts) > 0 {
+		return fmt.Errorf("%q may have a password in a URL, which every volunteer would get: take that out", name)
+	}
+	return err
 }
 
-// search unpacks no more bytes than are left.
-func search(name string, data []byte, left *int64) error {
+// doubtsIn fails at a secret of a well-known form, and lists as NAME:LINE what may be a URL's password.
+// It looks into zip and gzip files, as wheels are.
+func doubtsIn(name string, data []byte) ([]string, error) {
+	s := searcher{left: MostUnpackedBytes}
+	err := s.search(name, data)
+	return s.doubts, err
+}
+
+type searcher struct {
+	left   int64 // bytes that it may still unpack
+	doubts []string
+}
+
+func (s *searcher) search(name string, data []byte) error {
 	plain := bytes.ReplaceAll(data, []byte{0}, nil) // PowerShell writes UTF-16
-	if what := secretIn(plain); what != "" {
-		return fmt.Errorf("%q has %s, which every volunteer would get: take that out, or leave the file out with --exclude", name, what)
+	for what, form := range secrets {
+		if form.Match(plain) {
+			return fmt.Errorf("%q has %s, which every volunteer would get: take that out, or leave the file out with --exclude", name, what)
+		}
+	}
+	number := 0
+	for line := range bytes.Lines(plain) {
+		if number++; urlPassword.Match(line) {
+			s.doubts = append(s.doubts, fmt.Sprintf("%s:%d", name, number))
+		}
 	}
 	within := func(name string, packed io.Reader, err error) error {
 		var data []byte
 		if err == nil {
-			data, err = io.ReadAll(io.LimitReader(packed, *left+1))
+			data, err = io.ReadAll(io.LimitReader(packed, s.left+1))
 		}
-		if *left -= int64(len(name) + len(data)); *left < 0 {
+		if s.left -= int64(len(name) + len(data)); s.left < 0 {
 			err = fmt.Errorf("it unpacks to more than %d MB", MostUnpackedBytes/1_000_000)
 		}
 		if err != nil {
 			return fmt.Errorf("cannot look into %q for secrets (%w): %s", name, err, leaveOut)
 		}
-		return search(name, data, left)
+		return s.search(name, data)
 	}
 	if packed, err := gzip.NewReader(bytes.NewReader(data)); err == nil {
 		return within(name, packed, nil)

@@ -2,14 +2,16 @@
 
 **Fixed.** LEAK
 
-**How it showed.** Passwords with `'`, `#`, `[` or a leading `$`, and URLs in JSON with escaped slashes, reached a volunteer.
+**How it showed.** Passwords with `'`, `#`, `[`, a slash, a space or a leading `$`, and URLs in JSON with escaped slashes, reached a volunteer.
 
 **Found by** a model testing `publish` and `volunteer` from outside.
 
 **Cause.** The pattern listed a password's characters.
 
-**Fix.** All between the colon and the `@` is a password, unless the whole has the form of a placeholder.
+**What failed.** A list of placeholders' forms took the place of that list. But `$word` and `12/b` are passwords too, and no form tells them from a variable or a port.
 
-**Test.** `TestSecretsAreFoundInAllTheirForms`.
+**Fix.** A line with `://NAME:` and a later `@` is refused, whatever lies between. The organiser sends one that has no secret with `--include FILE:LINE`, which the refusal prints. No wildcard does that.
 
-**Cost.** One that reads as a variable, such as `$word`, or that has a bare slash, space or double quote, is not recognised.
+**Tests.** `TestSecretsAreFoundInAllTheirForms`, `TestALineInDoubtGoesOnlyIfItIsNamed`.
+
+**Cost.** A template, or a port with an `@` later on its line, needs that flag. In the command itself it must move into a script.
