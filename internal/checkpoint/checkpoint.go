@@ -38,10 +38,18 @@ func NeedsNoAudit(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Ba
 		Same(file, footing.GetAudited()) || Same(file, footing.GetTrusted())
 }
 
-// LacksAudit reports whether an archive was to audit a step, and has not. It takes the newest that needs no audit.
+// BearsOut reports whether a checkpoint's file vouches for the steps up to its own. None does that rests on an audit which
+// this archive or its author has missed, until the organiser trusts that step.
+func BearsOut(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Basis, unauditedStep uint64) bool {
+	if missed := footing.GetMissedStep(); missed > 0 && (missed <= file.Step || unauditedStep > 0 && missed == footing.UnauditedStep) {
+		return false
+	}
+	return Same(file, footing.GetAudited()) || NeedsNoAudit(footing, file, basis) && unauditedStep <= footing.GetUnauditedStep()
+}
+
+// LacksAudit reports whether an archive was to audit a step, and has not. It takes the newest that is borne out.
 func LacksAudit(footing *pb.Footing, step, borneOutStep uint64) bool {
-	missed := footing.GetMissedStep()
-	return footing.GetPromised() && (step > borneOutStep || 0 < missed && missed <= step)
+	return footing.GetPromised() && step > borneOutStep
 }
 
 // FileOf is nil unless the record names a state.

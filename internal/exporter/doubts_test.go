@@ -56,6 +56,17 @@ func TestAModelThatIsDoubtedOrLacksAPromisedAuditIsRefused(t *testing.T) {
 	}
 }
 
+func TestTheCheckpointThatALateArchiveBeginsWithVouchesForNoEarlierOne(t *testing.T) {
+	a := newArchive(t)
+	a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 16)
+	begun := a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
+	testkit.Check(t, a.Store.SetFooting(0, &pb.Footing{Promised: true, Trusted: begun, UnauditedStep: 32, MissedStep: 32}))
+	model, err := a.Store.Choose(archivestore.Choice{})
+	if model.Close(); err == nil || !strings.Contains(err.Error(), "--trust-step 32") {
+		t.Errorf("it would export step %d (%v)", model.Step, err)
+	}
+}
+
 func TestAnExportIsNotPublishedOnceAnotherArchiveDisputesIt(t *testing.T) {
 	a := newArchive(t)
 	a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)

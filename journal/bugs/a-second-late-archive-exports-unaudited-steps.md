@@ -1,6 +1,6 @@
 # A second late archive exports steps that no archive has audited
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** a model testing archives from outside.
 
@@ -8,4 +8,8 @@
 
 **Cause.** `restOn` takes another archive's file for audited, even if that names an unaudited step. `LacksAudit` counts the trusted file as borne out.
 
-**Test.** None.
+**Fix.** An archive that loads another's file has missed what that one had. `checkpoint.BearsOut` lets no file that rests on a missed audit vouch for any step, in place of the clause in `LacksAudit`.
+
+**Tests.** `TestASecondLateArchiveInheritsTheAuditThatTheFirstHasMissed`, `TestTheCheckpointThatALateArchiveBeginsWithVouchesForNoEarlierOne`.
+
+**Cost.** Each late archive needs its own `--trust-step`.

@@ -74,11 +74,19 @@ func (r *Replica) restOn(file *shelf.Item) error {
 	isArchives := n.GetBasis() == pb.Checkpoint_BASIS_ARCHIVE || n.GetOwn() && n.Basis != pb.Checkpoint_BASIS_MIGRATED
 	wasChosen := slices.ContainsFunc(r.shelf.Rollbacks(), func(b *pb.Rollback) bool { return b.ToStep == file.Step })
 	return r.refoot(func(next *pb.Footing) {
+		miss := func(step uint64) {
+			if !next.OnlyStored && !wasChosen {
+				next.MissedStep = cmp.Or(next.MissedStep, step)
+			}
+		}
+		if n.GetUnauditedStep() > next.UnauditedStep { // another archive's word is no better than what that rests on
+			miss(n.UnauditedStep)
+		}
 		if next.UnauditedStep = cmp.Or(next.UnauditedStep, n.GetUnauditedStep()); file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
 			return
 		}
-		if !next.OnlyStored && !wasChosen && !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
-			next.MissedStep = cmp.Or(next.MissedStep, file.Step)
+		if !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
+			miss(file.Step)
 		}
 		next.Trusted, next.UnauditedStep = file.Snapshot, cmp.Or(next.UnauditedStep, file.Step)
 	})
@@ -107,11 +115,11 @@ func (r *Replica) trust(file *shelf.Item) {
 // AuditedStep is that of the last checkpoint of others which the archive has found true, with a state that rested on no volunteer.
 func (r *Replica) AuditedStep() uint64 { return r.footing.GetAuditedStep() }
 
-// borneOutBefore is the step of the last checkpoint on this disk, before another, that needs no audit, or 0.
+// borneOutBefore is the step of the last checkpoint on this disk, before another, that is borne out, or 0.
 func (r *Replica) borneOutBefore(step uint64) (last uint64) {
 	for _, item := range r.shelf.States() {
 		isPresent := item.Step < step && !r.shelf.Rollbacks().Undid(item.Step)
-		if isPresent && item.Named != nil && checkpoint.NeedsNoAudit(r.footing.Footing, item.Snapshot, item.Named.Basis) {
+		if isPresent && item.Named != nil && checkpoint.BearsOut(r.footing.Footing, item.Snapshot, item.Named.Basis, item.Named.UnauditedStep) {
 			last = max(last, item.Step)
 		}
 	}

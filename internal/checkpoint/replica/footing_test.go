@@ -49,3 +49,21 @@ func TestARestartedArchiveGoesOnFromACheckpointThatItHasAudited(t *testing.T) {
 		t.Errorf("it did %v, and its footing is %v", r.did, r.footing)
 	}
 }
+
+func TestASecondLateArchiveInheritsTheAuditThatTheFirstHasMissed(t *testing.T) {
+	r := newRig(t, true)
+	r.advice.Custodian, r.mandate.HasScript = true, true
+	r.commit(66)
+	r.lose(1)
+	for _, firsts := range []*pb.Named{r.name(48), r.name(64)} {
+		firsts.Basis, firsts.UnauditedStep = pb.Checkpoint_BASIS_ARCHIVE, 32
+	}
+	for life, trusted := range []uint64{0, 32, 0} {
+		r.mandate.TrustedStep = trusted
+		r.restartArchive()
+		_ = r.tryToCatchUp() // it may first say that it is stuck
+		if r.at.GetStep() != 66 || r.LacksAudit(64) != (life == 0) {
+			t.Errorf("in life %d it stands at %v, on the footing %v", life, r.at, r.footing)
+		}
+	}
+}

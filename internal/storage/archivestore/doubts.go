@@ -35,7 +35,7 @@ func (s Store) doubtUnaudited(states []*State) {
 		if state.Doubt != "" {
 			continue
 		}
-		if state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED || checkpoint.NeedsNoAudit(footing, at, state.Basis) {
+		if state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED || checkpoint.BearsOut(footing, at, state.Basis, state.UnauditedStep) {
 			borneOut[at.Stage] = max(borneOut[at.Stage], at.Step)
 		}
 		if checkpoint.Same(at, footing.Trusted) || checkpoint.Same(at, footing.Audited) {
@@ -45,7 +45,7 @@ func (s Store) doubtUnaudited(states []*State) {
 		case err != nil && (state.Basis != pb.Checkpoint_BASIS_ARCHIVE || state.UnauditedStep > 0):
 			state.Doubt = fmt.Sprintf("the archive cannot read whether it has audited it (%v)", err)
 		case !checkpoint.LacksAudit(footing, at.Step, borneOut[at.Stage]):
-		case 0 < missed && missed <= at.Step:
+		case missed > 0:
 			state.Doubt = fmt.Sprintf("the archive could not audit the steps up to %d (if you trust the volunteers for those, start it with --trust-step %[1]d)", missed)
 		default:
 			state.Doubt = "the archive's script has yet to bear it out (keep the archive running until `swarmweave status` names that step)"
