@@ -64,6 +64,9 @@ func (p *Peer) newArchivist() *archivist {
 	if a.lacksRecords = err != nil; err != nil {
 		a.log.Error("cannot read a checkpoint's record, so its files are left alone; check the archive's disk", "error", err)
 	}
+	if err := a.store.LabelCompanions(); err != nil { // on a full disk, it must still serve what it has
+		a.log.Error("cannot note which edition the model's files are of; check the archive's disk, and start it again", "error", err)
+	}
 	a.copies = archiver.New(p.member, vector.ChunkValues, a, records...)
 	return a
 }
@@ -82,14 +85,9 @@ func (a *archivist) checkFolder() error {
 	return errors.Join(a.store.Snapshots().Check(), a.store.Results().Check(), a.store.Deposits().Check())
 }
 
-// scriptDir has the socket of a stage's script.
-func (a *archivist) scriptDir(stage uint32) string {
-	return filepath.Join(a.store.Dir, fmt.Sprint("stage-", stage))
-}
-
 func (a *archivist) NewStage(index uint32) (*shelf.Shelf, *replica.Replica) {
 	store := a.storeOf(a.store, ofStates)
-	h := a.newHoldings(a, store, filepath.Join(a.scriptDir(index), "swarmweave-"+firstweights.FileName))
+	h := a.newHoldings(a, store, filepath.Join(a.store.ScriptDir(index), "swarmweave-"+firstweights.FileName))
 	h.store, h.checked, h.onReceipt = store, true, a.jot // its socket opens only once the folder has been read
 	h.marked.Store(true)
 	footing, err := a.store.Footing(index)

@@ -15,7 +15,7 @@ import (
 
 // keepScript runs the training script for one stage, against a socket of its own, until ctx ends.
 func (a *archivist) keepScript(ctx context.Context, stage uint32) {
-	dir := a.scriptDir(stage)
+	dir := a.store.ScriptDir(stage)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		a.quit(fmt.Errorf("cannot write to the archive's folder (check its disk): %w", err))
 		return

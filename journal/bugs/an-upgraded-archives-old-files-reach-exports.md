@@ -1,6 +1,6 @@
 # An upgraded archive's old `model-files` reach other editions' exports
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **How it showed.** After an upgrade from `15125bd6`, and until the archive's script had started once, an older edition's step was exported with the newest `config.json`. Later, a file that only edition 2 had went with editions 1, 3 and 4. Each was seen once.
 
@@ -8,6 +8,10 @@
 
 **Cause.** That release's script wrote into `model-files`, which is also where a person puts files for every edition. Nothing tells the two apart.
 
-**Not tried yet.** Move that folder's files to the present edition as an old archive is first opened, if it has run a script.
+**Fix.** A folder without `edition-files` is an older release's. If a script has run there, its `model-files` go only with the newest edition that its receipts name.
+`export` works that out by reading. The archive writes it into `model-files.edition` at its first start, before the run goes on.
+To move the files was not built: `export` must not write, and a person's own files among them would be lost once the script had listed its own.
 
-**Test.** `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles`, marked as expected to fail.
+**Tests.** `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles`, `TestOnlyAnOlderScriptsFilesAreKeptToTheirEdition`.
+
+**Cost.** Whoever filled that folder by hand beside a script deletes the label, or another edition's export is refused. The old release kept no record of which script wrote last, so the files are believed for that one edition, as they were then.

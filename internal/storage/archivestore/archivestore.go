@@ -56,6 +56,11 @@ func (s Store) TooOld() Store { return s.aside("too-old") }
 // Lost is laid out so too, and has the files of steps that a restore, a forced start or a rollback has lost. A restore may bring those back.
 func (s Store) Lost() Store { return s.aside("lost") }
 
+// ScriptDir has the socket of a stage's script.
+func (s Store) ScriptDir(stage uint32) string {
+	return filepath.Join(s.Dir, fmt.Sprint("stage-", stage))
+}
+
 // SetStages records how many the run has. If that is known already, it works on a full disk too.
 func (s Store) SetStages(stages int) error {
 	known, err := s.recordedStages()

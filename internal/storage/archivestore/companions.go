@@ -26,21 +26,75 @@ const digestsFile = ".digests.json"
 // editionFiles go with one edition's weights, ahead of the Companions.
 type editionFiles map[string][]byte
 
+func (s Store) editionsDir() string { return filepath.Join(s.Dir, "edition-files") }
+
+// labelPath has the name of the only edition that the Companions go with. Without it, they go with all.
+func (s Store) labelPath() string { return s.Companions() + ".edition" }
+
+// label is empty if the Companions are a person's. An older release's script wrote its own there, over those of each earlier edition.
+func (s Store) label() (string, error) {
+	if label, err := os.ReadFile(s.labelPath()); !errors.Is(err, fs.ErrNotExist) {
+		return string(label), err
+	}
+	if exists(s.editionsDir()) || !exists(s.Companions()) {
+		return "", nil
+	}
+	records, _ := s.Checkpoints().All() // one that is damaged only tells nothing
+	receipts, _ := s.Receipts().All()
+	hadScript, newest := exists(s.ScriptDir(0)), &pb.Edition{}
+	for _, record := range records {
+		for _, file := range record.Files {
+			hadScript, newest.Number = hadScript || file.Basis == pb.Checkpoint_BASIS_ARCHIVE, max(newest.Number, file.Edition)
+		}
+	}
+	for _, receipt := range receipts {
+		newest.Number = max(newest.Number, receipt.GetEdition().GetNumber())
+	}
+	if !hadScript {
+		return "", nil
+	}
+	return newest.Name(), nil
+}
+
+// LabelCompanions must come before an archive changes its folder, while that still shows what an older release has left.
+func (s Store) LabelCompanions() error {
+	if exists(s.editionsDir()) {
+		return nil
+	}
+	label, err := s.label()
+	if err == nil && label != "" {
+		err = atomicfile.Write(s.labelPath(), strings.NewReader(label))
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(s.editionsDir(), 0o700), atomicfile.SyncDir(s.Dir))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // companionsOf takes the edition that a state names, and its record, which may be nil.
 //
-// A script leaves its files once an edition has accepted it. Those of another edition may make another model of the
-// same weights, so they never stand in. Nor do the Companions then, which an older release's script has overwritten.
+// A script leaves its files once an edition has accepted it, and the Companions add what those lack. The files of
+// another edition may make another model of the same weights, so they never stand in.
 func (s Store) companionsOf(edition uint64, named *pb.Checkpoint_File) (editionFiles, error) {
-	all := filepath.Join(s.Dir, "edition-files")
-	entries, err := os.ReadDir(all)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	name := s.identify(edition, named).Name()
+	label, err := s.label()
+	var others []fs.DirEntry
+	if err == nil && exists(s.editionsDir()) {
+		others, err = os.ReadDir(s.editionsDir())
+	}
+	own := filepath.Join(s.editionsDir(), name)
+	switch {
+	case err != nil:
 		return editionFiles{}, fmt.Errorf("cannot read the model's files (check the archive's disk, and the folder's permissions): %w", err)
-	}
-	if len(entries) == 0 {
+	case exists(own):
+	case label == name || label == "" && len(others) == 0:
 		return editionFiles{}, nil
-	}
-	own := filepath.Join(all, s.identify(edition, named).Name())
-	if _, err := os.Stat(own); err != nil {
+	default:
 		return editionFiles{}, fmt.Errorf("that step is of edition %d, whose configuration and tokenizer the archive lacks: "+
 			"have it run that edition's script, or create %s with the files that are to go with the weights", edition, own)
 	}
@@ -50,6 +104,15 @@ func (s Store) companionsOf(edition uint64, named *pb.Checkpoint_File) (editionF
 			"Or put the right ones in %s, and delete its %s", edition, err, own, digestsFile)
 	}
 	return files, nil
+}
+
+// copyCompanions makes a folder, and adds them unless they are another edition's.
+func (s Store) copyCompanions(edition uint64, named *pb.Checkpoint_File, dir string) error {
+	label, err := s.label()
+	if err != nil || label != "" && label != s.identify(edition, named).Name() {
+		return cmp.Or(err, os.MkdirAll(dir, 0o700))
+	}
+	return copyMissing(s.Companions(), dir)
 }
 
 // identify finds the ID that goes with a number, as a restore gives numbers out again. A rollback's record may be of a

@@ -80,7 +80,6 @@ func TestAnExportThatIsTriedAgainKeepsNoFileOfAnotherEdition(t *testing.T) {
 }
 
 func TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles(t *testing.T) {
-	testkit.KnownBug(t, "an-upgraded-archives-old-files-reach-exports", "would get the files of edition 2")
 	store := Store{Dir: t.TempDir()}
 	testkit.Check(t, os.MkdirAll(store.Companions(), 0o700))
 	testkit.Check(t, os.WriteFile(filepath.Join(store.Companions(), "config"), []byte("2"), 0o600)) // as that release's script did
@@ -89,5 +88,35 @@ func TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles(t *testing.T) {
 	}
 	if _, err := store.companionsOf(1, nil); err == nil {
 		t.Error("edition 1 would get the files of edition 2")
+	}
+}
+
+func TestOnlyAnOlderScriptsFilesAreKeptToTheirEdition(t *testing.T) {
+	for _, hadScript := range []bool{false, true} {
+		store := Store{Dir: t.TempDir()}
+		testkit.Check(t, os.MkdirAll(store.Companions(), 0o700))
+		testkit.Check(t, os.WriteFile(filepath.Join(store.Companions(), "template"), nil, 0o600))
+		testkit.Check(t, store.Receipts().Put(&pb.Receipt{Step: 9, Edition: &pb.Edition{Number: 2}}))
+		if hadScript {
+			testkit.Check(t, os.Mkdir(store.ScriptDir(0), 0o700))
+		}
+		want := func(when string, editions ...uint64) {
+			for _, edition := range editions {
+				to := t.TempDir()
+				testkit.Must(store.companionsOf(edition, nil))
+				testkit.Check(t, store.copyCompanions(edition, nil, to))
+				if has := exists(filepath.Join(to, "template")); has != (edition == 2 || !hadScript) {
+					t.Errorf("%s, with a script (%v), edition %d has the file: %v", when, hadScript, edition, has)
+				}
+			}
+		}
+		want("before the upgrade", 2)
+		testkit.Check(t, store.LabelCompanions())
+		leave(t, store, "2")
+		leave(t, store, "3")
+		testkit.Check(t, os.MkdirAll(store.ScriptDir(0), 0o700))
+		testkit.Check(t, store.Receipts().Put(&pb.Receipt{Step: 12, Edition: &pb.Edition{Number: 3}}))
+		testkit.Check(t, store.LabelCompanions())
+		want("after it", 2, 3)
 	}
 }

@@ -46,11 +46,12 @@ func (m Model) export(dir string, names ...string) error {
 		}
 	}
 	files := map[string]safetensors.File{ModelFile: weights, OptimizerFile: training}
-	companions, err := m.store.companionsOf(editionOf(training.Metadata[ofStage(0, "optimizer")]), m.Stages[0].named)
+	edition, named := editionOf(training.Metadata[ofStage(0, "optimizer")]), m.Stages[0].named
+	companions, err := m.store.companionsOf(edition, named)
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(companions.copyTo(dir), copyMissing(m.store.Companions(), dir))
+	err = cmp.Or(companions.copyTo(dir), m.store.copyCompanions(edition, named, dir))
 	for i := 0; err == nil && i < len(names); i++ {
 		err = atomicfile.Write(filepath.Join(dir, names[i]), files[names[i]].Encode())
 	}
