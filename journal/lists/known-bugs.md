@@ -128,9 +128,7 @@ The proofs and later finds that are not fixed.
 | [A late save passes for a lone member's second computation](../bugs/a-late-save-passes-for-a-second-computation.md) | `TestASaveThatWasPutOffIsNoSecondComputation` |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
-| [A second late archive exports steps that no archive has audited](../bugs/a-second-late-archive-exports-unaudited-steps.md) | no test |
 | [An honest joiner with very different data can be suspended](../bugs/an-honest-joiner-can-be-suspended.md) | no test |
-| [An upgraded archive's old `model-files` reach other editions' exports](../bugs/an-upgraded-archives-old-files-reach-exports.md) | `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles` |
 | [An upgraded run takes an edition that adds a key to the model's configuration](../bugs/an-upgraded-run-takes-an-added-key.md) | `TestAnUpgradedRunsEditionAddsNothingToItsModel` |
 | [DiLoCo's steps that were computed in a pause keep the old factor](../bugs/local-steps-in-a-pause-keep-the-old-factor.md) | no test |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
