@@ -7,7 +7,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const awaited = -1 // in place of a norm or a weight: the peer has not handed in
@@ -174,7 +173,6 @@ func TestPunctualNewcomersOutweighLateVotersAfterOneAbortIfTheyAreAsMany(t *test
 }
 
 func TestTheDeadOfEarlierStepsAbortNoLaterOne(t *testing.T) {
-	testkit.KnownBug(t, "the-long-dead-still-vote", "for want of the long dead")
 	const alive = 4 // in each step the oldest dies, and one comes
 	last := after(withWeights(1, 1, 1, 1), admission.Stage{}).Last
 	for step := 1; step <= 8; step++ {
@@ -187,6 +185,19 @@ func TestTheDeadOfEarlierStepsAbortNoLaterOne(t *testing.T) {
 		}
 		last = after(admission.Stage{Seats: s.Seats[step:]}, s).Last
 		last.Step = uint64(step)
+		for i := range step {
+			last.Dropped = append(last.Dropped, &pb.Drop{Id: uint64(i), Reason: pb.Drop_REASON_SILENT})
+		}
 		s.NoteVoters(last)
+	}
+}
+
+func TestARestartInAStageOfThreeLetsNoQuickKeyCommitAlone(t *testing.T) {
+	restart := after(withWeights(1, 1, 1), keeping(2, pb.Drop_REASON_SILENT, withWeights(1, 1, awaited)))
+	restart.Seats[2].IsSilent = true
+	next := after(withWeights(1, 1), keeping(1, pb.Drop_REASON_NO_HAND_IN, withWeights(1, awaited, awaited)))
+	next.Last.Step, next.Last.Dropped = 1, []*pb.Drop{{Id: 2, Reason: pb.Drop_REASON_SILENT}}
+	if restart.NoteVoters(next.Last); next.Shortfall() == nil {
+		t.Error("it commits")
 	}
 }

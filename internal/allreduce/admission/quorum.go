@@ -27,7 +27,7 @@ func (s Stage) voters() map[uint64]uint64 {
 	for _, seat := range s.Seats {
 		renewed, votes := enrolled[seat.ID]
 		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.MissedFirstStep
-		isFounder := wasThere && s.Last.DropOf(seat.ID).GetReason() != pb.Drop_REASON_SILENT
+		isFounder := wasThere && !s.wasSilent(seat)
 		if renewed = max(renewed, seat.LateIn); seat.HasResigned {
 			continue
 		}
@@ -42,6 +42,10 @@ func (s Stage) voters() map[uint64]uint64 {
 		return hopefuls
 	}
 	return voters
+}
+
+func (s Stage) wasSilent(seat Seat) bool {
+	return s.Last.DropOf(seat.ID).GetReason() == pb.Drop_REASON_SILENT
 }
 
 // Shortfall says why the members are under half of the voters, or is nil. Ask once they have all handed in.
@@ -73,7 +77,8 @@ func (s Stage) Shortfall() error {
 }
 
 // NoteVoters completes a receipt. An abort strikes off the silent, so that the dead cost one step at most.
-// It gives its members a vote, as a commit does, or no number of newcomers could outweigh a late majority.
+// So does a second step of silence, or the deaths of many steps would add up. The first may be a mere restart.
+// An abort gives its members a vote, as a commit does, or no number of newcomers could outweigh a late majority.
 func (s Stage) NoteVoters(r *pb.Receipt) {
 	voters := s.voters()
 	for _, seat := range s.Seats {
@@ -87,7 +92,8 @@ func (s Stage) NoteVoters(r *pb.Receipt) {
 		}
 	}
 	for _, seat := range s.Seats {
-		if step, votes := voters[seat.ID]; votes && (r.Aborted == "" || !seat.IsSilent) {
+		isDead := seat.IsSilent && (r.Aborted != "" || s.wasSilent(seat))
+		if step, votes := voters[seat.ID]; votes && !isDead {
 			r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: seat.ID, Step: step})
 		}
 	}

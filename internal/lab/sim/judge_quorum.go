@@ -37,11 +37,17 @@ func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
 		if j.hadWeight(id, r.Stage, step-1) {
 			return true
 		}
-		if last := w.ledger.receipt(int(r.Stage), step-1); last.GetAborted() != "" && j.silences[[2]uint64{id, step - 1}].isPossible {
+		if j.silenceEndsVote(id, r.Stage, step-1) && j.silences[[2]uint64{id, step - 1}].isPossible {
 			break
 		}
 	}
 	return false
+}
+
+// silenceEndsVote is true at an abort, and in the second step in a row that a peer is silent in.
+func (j *judge) silenceEndsVote(id uint64, stage uint32, step uint64) bool {
+	l := &j.w.ledger
+	return l.receipt(int(stage), step).GetAborted() != "" || (step > 1 && l.receipt(int(stage), step-1).DropOf(id).GetReason() == pb.Drop_REASON_SILENT)
 }
 
 // hasMovedOn reports whether a peer has been called to another stage, which is ahead of this one.
@@ -108,7 +114,7 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 }
 
 // checkShortfall sees that such an abort waited for its deadline, and that the worst turnout that it can have had is too little.
-// Those that were dead at the last abort are no excuse, so the dead cannot stop a run.
+// Those whose silence has ended their votes are no excuse, so the dead cannot stop a run.
 func (j *judge) checkShortfall(r *pb.Receipt) {
 	w, last, firstAt := j.w, j.w.ledger.receipt(int(r.Stage), r.Step-1), j.w.now
 	awake := w.awake(r.Stage, r.Step)
@@ -117,7 +123,7 @@ func (j *judge) checkShortfall(r *pb.Receipt) {
 	for _, id := range awake {
 		offers := j.offersOf(id, r)
 		isDeadIn := func(in *pb.Receipt) bool { return j.silences[[2]uint64{id, in.Step}].isSure }
-		wasDead := last.GetAborted() != "" && isDeadIn(last) && len(offers) == 0
+		wasDead := j.silenceEndsVote(id, r.Stage, r.Step-1) && isDeadIn(last) && len(offers) == 0
 		switch isOut := r.DropOf(id) != nil; {
 		case isOut && !wasDead && (j.mayVote(id, r) || !hasVoters): // where nobody has a vote, all who hand in get one
 			if worst.missing++; isDeadIn(r) {
