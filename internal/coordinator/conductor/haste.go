@@ -30,7 +30,7 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 		weight := cmp.Or(seat.Weight(), seat.handIn().GetWeight())
 		switch hold, lasts := s.haste.Hold(seat.id, s.deadline); {
 		case hold.Covers(weight) && now.Sub(s.openedAt) < lasts: // so the step does not show that to be too short
-		case seat.Known() || seat.handIn() != nil:
+		case seat.Known() || (seat.handIn() != nil && !s.started()): // an input that its own peer refused ends only a deserted step
 			offers[seat.id] = weight
 		case seat.absent && seat.absence(now) == nil:
 			missing++

@@ -126,3 +126,13 @@ func TestNoHandInCountsUntilTheEditionHasItsSettings(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAKeyWhoseInputWasRefusedIsNotTakenForHasty(t *testing.T) {
+	const refused = 2
+	r := newRush(t)
+	r.peers[refused].refused = "it has a NaN"
+	r.untilACommit()
+	if hold := r.seats[refused].hold; hold != nil || r.seats[hasty].hold == nil {
+		t.Errorf("its hold is %v, and that of the hasty key %v", hold, r.seats[hasty].hold)
+	}
+}

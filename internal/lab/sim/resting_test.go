@@ -9,3 +9,9 @@ func TestPlantedRestingBugs(t *testing.T) {
 			passedOver + " || (seat.drop != nil && seat.finalDrop() == seat.drop && slices.Contains(s.plan.Idled, seat.id) && len(receipt.Members) >= 3)"},
 	}}}, Idling, "^TestIdlingSeeds$", deadlines)
 }
+
+func TestAPeerThatIsWokenTooLateForAStepIsNoMissingVoter(t *testing.T) {
+	if v := Run(77015, nil, Idling).Violation; v != nil {
+		t.Error(v)
+	}
+}
