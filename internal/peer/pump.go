@@ -38,7 +38,7 @@ func (p *Peer) pump(ctx context.Context) {
 
 // send makes the pacer's next write, or says when there may be one.
 func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
-	p.sender.Serve(now, p.member.Fetchers())
+	p.sender.Serve(now, p.member.Fetchers(), p.member.Owes)
 	p.member.Ration(now, p.sender.Budget())
 	p.mesh.Drip(p.sender.DripRate())
 	if _, enough := p.mesh.Backlog(); enough > 0 {

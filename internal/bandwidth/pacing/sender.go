@@ -33,7 +33,8 @@ type Sender struct {
 
 	planned   []Flow
 	fetchers  []uint64
-	spared    bool // see sparedShare
+	reserved  float64 // for the round: a drip gives each connection equal turns, whatever the flows' rates
+	spared    bool    // see sparedShare
 	filling   map[uint64]bool
 	fillUntil time.Time
 	clogged   map[uint64]bool // the flows that are too far behind to be given filler
@@ -82,10 +83,18 @@ func positive(rate float32) float64 {
 	return 1
 }
 
-// Serve says who fetches from this peer.
-func (s *Sender) Serve(now time.Time, fetchers []uint64) {
-	if !slices.Equal(fetchers, s.fetchers) {
-		s.fetchers = fetchers
+// Serve says who fetches from this peer, and for whom the round has frames.
+func (s *Sender) Serve(now time.Time, fetchers []uint64, owes func(to uint64) bool) {
+	reserved := 0.0
+	if len(fetchers) > 0 && s.DripRate() > 0 {
+		for _, f := range s.planned {
+			if owes(f.To) {
+				reserved += f.Ceiling
+			}
+		}
+	}
+	if !slices.Equal(fetchers, s.fetchers) || reserved != s.reserved {
+		s.fetchers, s.reserved = fetchers, reserved
 		s.set(now)
 	}
 }
@@ -113,7 +122,8 @@ func (s *Sender) set(now time.Time) {
 		share = sparedShare
 	}
 	for _, id := range s.fetchers {
-		flows = append(flows, Flow{To: id, Fetch: true, Rate: share * budget / float64(len(s.fetchers)), Ceiling: budget})
+		rate := share * budget / float64(len(s.fetchers))
+		flows = append(flows, Flow{To: id, Fetch: true, Rate: rate, Ceiling: max(rate, budget-s.reserved)})
 	}
 	if s.DripRate() > 0 {
 		budget *= dripHaste

@@ -30,3 +30,31 @@ func TestTheDeathOfItsBusiestNeighboursDoesNotSlowASender(t *testing.T) {
 		}
 	}
 }
+
+// Each connection holds one frame, and those that have one share the uplink equally.
+func TestFetchersOfADrippingUplinkGetWhatTheRoundLeaves(t *testing.T) {
+	const rate, frameBytes, packetBytes, owner = 125e3, 10000, 1000, 0
+	for isOwed, want := range map[bool]float64{true: fetchShare, false: 1} {
+		s, now := Sender{Uplink: Uplink{CanDrip: true, FrameBytes: frameBytes}, Limit: rate}, time.Unix(1e9, 0)
+		s.planned = []Flow{{To: owner, Rate: rate, Ceiling: rate}}
+		var backlogs [3]int
+		fetched, turn := 0.0, 0
+		for range int(10 * rate / packetBytes) {
+			s.Serve(now, []uint64{1, 2}, func(uint64) bool { return isOwed })
+			if f, _ := s.Next(now, func(f *Flow) bool { return (f.Fetch || isOwed) && backlogs[f.To] == 0 }); f != nil {
+				backlogs[f.To] = frameBytes
+				s.Sent(now, f, frameBytes)
+			}
+			for range backlogs {
+				if turn = (turn + 1) % len(backlogs); backlogs[turn] > 0 {
+					backlogs[turn], fetched = backlogs[turn]-packetBytes, fetched+float64(min(turn, 1)*packetBytes)
+					break
+				}
+			}
+			now = now.Add(packetBytes * time.Second / rate)
+		}
+		if got := fetched / (10 * rate); got < want-0.05 || got > want+0.05 {
+			t.Errorf("the round has frames: %v, and the fetchers get %.2f of the uplink", isOwed, got)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (p *peer) pump() {
 	for p.member.Work() {
 	}
 	next := func() (*pacing.Flow, time.Time) {
-		p.sender.Serve(now, p.member.Fetchers())
+		p.sender.Serve(now, p.member.Fetchers(), p.member.Owes)
 		p.member.Ration(now, p.sender.Budget())
 		return p.sender.Next(now, func(f *pacing.Flow) bool { return (f.Fetch || p.member.Owes(f.To)) && p.canSend(f.To) })
 	}
