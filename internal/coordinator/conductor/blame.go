@@ -80,13 +80,6 @@ func (s *stage) blameIntakes(now time.Time) {
 	if s.round.IsSettled() || !s.hasTimeToMove(now) {
 		return
 	}
-	owns, hasDelivered := make([]bool, len(s.peers)), make([]bool, len(s.peers))
-	for _, slice := range s.slices {
-		owns[slice.Owner] = true
-	}
-	for _, f := range s.pacer.Flows {
-		hasDelivered[f.From] = hasDelivered[f.From] || (owns[f.To] && f.Parts > 0 && f.PartsLeft() == 0 && s.peers[f.To].progress != nil)
-	}
 	left := s.deadline - s.elapsed(now)
 	for _, owner := range s.peers {
 		missing, senders, waiting, isPlain := 0, 0, 0, hasJustFallen(s.down(owner))
@@ -97,11 +90,11 @@ func (s *stage) blameIntakes(now time.Time) {
 			}
 			missing, senders = missing+f.PartsMissing, senders+1
 			isFree := f.PartsSent == f.Parts || s.down(owner).Full || f.Rate*s.deadline.Seconds() > s.partsBytes(f, f.Parts)
-			if f.PartsMissing > 0 && hasDelivered[f.From] && isFree && !from.IsQuiet(now) {
+			if f.PartsMissing > 0 && from.owed.hasServedOne && isFree && !from.IsQuiet(now) {
 				waiting, isPlain = waiting+1, isPlain || (left < 0 && from.repairs && s.elapsed(s.disturbedAt) < s.deadline/2)
 			}
 		}
-		if !owns[owner.index] || !s.canReceive(now, owner) || waiting == 0 || (left > s.deadline/2 && !isPlain) {
+		if waiting == 0 || !s.owns(owner) || !s.canReceive(now, owner) || (left > s.deadline/2 && !isPlain) {
 			owner.intake = intake{}
 			continue
 		}
@@ -126,38 +119,40 @@ func (s *stage) relieveToGain(now time.Time, owner *seat, takes float64) {
 	}
 }
 
-// blameUploads looks at the parts that are overdue, unless their sender is plainly the cause.
+// blameUploads looks for the owners that may be why parts are overdue. The round drops the senders of the others.
 func (s *stage) blameUploads(now time.Time) {
 	if s.round.IsSettled() || s.elapsed(now) <= min(s.deadline, s.elapsed(s.round.LastCall())) {
 		return
 	}
 	var waits []wait
 	for _, owner := range s.peers {
+		if !s.canReceive(now, owner) || s.isSound(now, owner) {
+			continue
+		}
 		for _, f := range owner.progress.GetFlows() {
 			from := s.peers[f.Seat]
-			isOverdue := f.PartsMissing > 0 && now.After(s.round.Due(from.index)) && from.isSender()
-			if isOverdue && s.canReceive(now, owner) && !s.isLateByItself(now, from) {
+			wasAway := from.IsQuiet(now) || now.Sub(from.backAt) < commit.SilentAfter
+			if f.PartsMissing > 0 && now.After(s.round.Due(from.index)) && from.isSender() && !wasAway {
 				waits = append(waits, wait{from, owner})
 			}
 		}
 	}
-	if len(waits) > 0 && s.isTheOnlyStraggler(now, waits[0].member) {
-		return
-	}
 	s.blameOwners(now, waits, s.up)
 }
 
-// isTheOnlyStraggler reports whether a member sends too slowly, while the owners have had the parts of several others.
-// One that has only just caught up is no witness for them: an owner's slow downlink may take its senders in turn.
-func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
-	isDone := func(other *seat) bool {
-		return other.isSender() && other.owed.parts == 0 && now.Sub(other.trailedAt) > commit.RoundTrips
+// isSound goes by the parts that have arrived. It reports whether an owner has taken all of some sender's in good time, and keeps
+// at most one waiting that has served another owner. One that has only just caught up is no witness: a slow downlink may take
+// its senders in turn.
+func (s *stage) isSound(now time.Time, owner *seat) bool {
+	witnesses, accusers := 0, 0
+	for _, out := range owner.flows {
+		switch from := s.peers[out.To]; {
+		case out.Back.Parts == 0 || !from.isSender():
+		case out.Back.PartsMissing > 0 && from.owed.hasServedOne:
+			accusers++
+		case out.Back.PartsLeft() == 0 && now.Sub(from.trailedAt) > commit.RoundTrips:
+			witnesses++
+		}
 	}
-	done := s.count(isDone)
-	return done >= 2 && done+1 == s.count((*seat).isActive) && member.upload.lagging
-}
-
-// isLateByItself reports whether a member is not punctual, trickles, or is quiet or has just been.
-func (s *stage) isLateByItself(now time.Time, member *seat) bool {
-	return !s.isPunctual(member) || s.trickles(member) || member.IsQuiet(now) || now.Sub(member.backAt) < commit.SilentAfter
+	return witnesses > 0 && accusers <= 1
 }

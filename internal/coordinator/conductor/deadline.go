@@ -9,7 +9,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -27,24 +26,6 @@ const (
 func (s *stage) holdsPartsUp(owner *seat) bool {
 	down := s.down(owner)
 	return hasJustFallen(down) || (down.Full && s.burdenElsewhere(owner, false)[inbound] > 0 && s.isLastOwner(owner))
-}
-
-// isPunctual reports whether a member's uplink, for all that is known, could send the vector once between its
-// hand-in and the deadline. So churn shelters no straggler.
-func (s *stage) isPunctual(seat *seat) bool {
-	up := s.up(seat)
-	takes := seconds(s.leastBytes(outbound) / max(up.Proven, up.Likely))
-	return seat.Known() && (!up.Limited || !seat.contributes() || s.elapsed(seat.handedInAt)+takes <= s.deadline)
-}
-
-// trickles reports whether a peer's line has fallen below what the deadline needs. The direction does not matter: a queue
-// in either holds up the other's acknowledgements, and the estimator may blame the wrong one.
-func (s *stage) trickles(seat *seat) bool {
-	hasFallen := func(way way) bool {
-		link := s.access(seat, way)
-		return link.Cause == bandwidth.Fallen && link.Likely < s.neededRate(way)
-	}
-	return hasFallen(outbound) || hasFallen(inbound)
 }
 
 // putOff proposes that a member is not late before some time, because the conductor has kept it waiting.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -60,7 +61,8 @@ func (s *seat) mayYetAbstain(now time.Time) bool {
 	if s.State() != commit.Expected || s.contributes() || s.IsMute(now) {
 		return false
 	}
-	return s.gone.GetReason() == pb.Drop_REASON_CUT_OFF || (s.gone.GetReason() == pb.Drop_REASON_SILENT && s.stage.trickles(s))
+	hasFallen := s.stage.up(s).Cause == bandwidth.Fallen || s.stage.down(s).Cause == bandwidth.Fallen
+	return s.gone.GetReason() == pb.Drop_REASON_CUT_OFF || (s.gone.GetReason() == pb.Drop_REASON_SILENT && hasFallen)
 }
 
 // terms are what the planning asks of the round for a seat.

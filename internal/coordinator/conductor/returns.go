@@ -20,7 +20,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
 	wasWronged := seat.isPresumed() && seat.Known() && !s.wasLateAnyway(now, seat)
-	if wasWronged && s.isInTime(now, seat) && !s.trickles(seat) {
+	if wasWronged && s.isInTime(now, seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
 	if s.mayReturn(now, seat) && s.admit(now, seat) {

@@ -24,14 +24,17 @@ type backlog struct {
 	parts int
 	held  int // those of the parts that wait for somebody else
 	all   int // the parts, and the results that share the uplink with them
+
+	hasServedOne bool // some owner has all of its parts
 }
 
-func (s *stage) backlogOf(seat *seat, unfit []bool) (b backlog) {
+func (s *stage) backlogOf(seat *seat, owns, unfit []bool) (b backlog) {
 	results := 0
 	for _, f := range seat.flows {
 		if b.parts, results = b.parts+f.PartsLeft(), results+f.ResultsLeft(); unfit[f.To] {
 			b.held += f.PartsLeft()
 		}
+		b.hasServedOne = b.hasServedOne || (owns[f.To] && f.Parts > 0 && f.PartsLeft() == 0 && s.peers[f.To].progress != nil)
 	}
 	// The owners may have to hear of a weight of 0 from a schedule.
 	if times := s.outlook.Members[seat.index]; !seat.contributes() || times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2 {
@@ -47,9 +50,12 @@ func (s *stage) backlogOf(seat *seat, unfit []bool) (b backlog) {
 // made work for it and it has a margin, and otherwise at the deadline.
 func (s *stage) countUploads(now time.Time) {
 	unfit := each(s.peers, func(owner *seat) bool { return !s.canReceive(now, owner) || s.holdsPartsUp(owner) })
-	working := s.count((*seat).works)
+	owns, working := make([]bool, len(s.peers)), s.count((*seat).works)
+	for _, slice := range s.slices {
+		owns[slice.Owner] = true
+	}
 	for _, seat := range s.seats {
-		owed := s.backlogOf(seat, unfit)
+		owed := s.backlogOf(seat, owns, unfit)
 		if owed.held > 0 || owed.all == 0 || seat.owed.all == 0 { // and so whenever its flows are new
 			seat.upload.restart()
 		}
@@ -95,7 +101,7 @@ func (s *stage) acquitSenders(owner *seat) {
 }
 
 // causesRepairs reports whether a member is cut from most of those that work, or has lost slices by its own fall. A late
-// fall is forgiven if its line still carries what the deadline needs, as it has had no time to make up for it.
+// fall is forgiven if its upload has never lagged, as it has had no time to make up for it.
 func (s *stage) causesRepairs(seat *seat, working int) bool {
-	return 2*seat.cuts > max(working, 2) || (seat.wasLightened && (s.trickles(seat) || s.elapsed(s.disturbedAt) < s.deadline/2))
+	return 2*seat.cuts > max(working, 2) || (seat.wasLightened && (!seat.trailedAt.IsZero() || s.elapsed(s.disturbedAt) < s.deadline/2))
 }

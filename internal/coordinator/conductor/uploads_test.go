@@ -50,3 +50,28 @@ func TestTwoSlowSendersCostNoSoundOwnerItsSlices(t *testing.T) {
 		t.Errorf("its slices have moved, after %v", s.elapsed(s.disturbedAt))
 	}
 }
+
+// It is too little behind to seem to lag, and nothing is known against its link.
+func TestSendersThatAreJustTooSlowCostTheirOnlyOwnerNoSlices(t *testing.T) {
+	for _, slow := range [][]uint32{{3}, {2, 3}} {
+		s := newScript(t, fastLink, slowLink, slowLink, slowLink)
+		s.play(scriptedDeadline+1500*time.Millisecond, func(seat int) *pb.Progress {
+			if s.started() && !s.seats[3].isMember() {
+				return s.holding(seat)
+			}
+			p := waiting(seat)
+			for _, from := range slow {
+				if seat == 0 && s.started() {
+					arrived := uint32(0.95 * scriptedChunks * s.elapsed(s.now).Seconds() / scriptedDeadline.Seconds())
+					p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: from, PartsMissing: scriptedChunks - min(arrived, scriptedChunks-1)})
+				} else if seat == 0 {
+					p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: from, PartsMissing: scriptedChunks})
+				}
+			}
+			return p
+		})
+		if s.seats[0].relieved || len(s.outcome.GetMembers()) != len(s.peers)-len(slow) {
+			t.Errorf("%v are slow, the owners are %v, and the outcome is %v", slow, s.owners(), s.outcome)
+		}
+	}
+}

@@ -73,7 +73,8 @@ type judge struct {
 	firstTasks   map[*peer]firstTask
 	summoned     map[summons]bool
 	woken        map[stepKey][]uint64
-	silences     map[[2]uint64]silence // by peer and step
+	silences     map[[2]uint64]silence  // by peer and step
+	deliveries   map[[2]uint64]delivery // likewise
 
 	archiveOf  [mostStages]uint64 // the archive that last said that it has a copy of the stage, or 0
 	archivedBy map[stepKey]uint64 // the same, when a round ended
@@ -121,8 +122,8 @@ func newJudge(w *world) judge {
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
-		waitedUntil: map[uint64]time.Duration{},
-		casebook:    casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
+		waitedUntil: map[uint64]time.Duration{}, deliveries: map[[2]uint64]delivery{},
+		casebook: casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
 	}
 }
 

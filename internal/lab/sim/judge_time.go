@@ -67,6 +67,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	if clock := j.clocks[key]; clock != nil && clock.epoch == t.epoch {
 		j.checkHardEnd(key, clock)
 		j.checkClock(key, clock)
+		j.checkStragglers(key, clock)
 	}
 }
 

@@ -80,6 +80,7 @@ func (p *peer) receive(from *peer, sent *parcel) {
 	p.lanes[from.index].receivedBytes += uint32(sent.size)
 	p.sender.Received(p.clock(), sent.size)
 	sent.lane.noteLag(sent.lag)
+	p.w.judge.arrived(from, f)
 	if f.Kind.IsPipeline() {
 		p.station.Receive(p.clock(), from.id, f)
 	} else {
