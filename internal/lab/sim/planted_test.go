@@ -107,6 +107,9 @@ var plantedBugs = []plantedBug{
 		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.peers[i].granted())", "r.startedAt.Add(2*r.deadline + r.peers[i].granted())"},
 		{"../coordinator/conductor/deadline.go", "s.elapsed(now) > s.deadline+seat.allowance", "s.elapsed(now) > 2*s.deadline+seat.allowance"},
 	}},
+	{"a straggler has the time of a repair", []edit{
+		{"../coordinator/conductor/membership.go", "if seat.repairs {", "if seat.Known() {"},
+	}},
 	{"an absurd norm is averaged", []edit{
 		{"admission/absurd.go", "case seat.Norm > normFactor*norm:", "case false:"},
 	}},
@@ -129,7 +132,7 @@ var plantedBugs = []plantedBug{
 		{"admission/quorum.go", "2*members >= len(voters)", "members >= len(voters)"},
 	}},
 	{"the dead are waited for in every step", []edit{
-		{"admission/quorum.go", " || !seat.IsSilent)", " || true)"},
+		{"admission/quorum.go", "isDead := seat.IsSilent", "isDead := false"},
 	}},
 	{"a hiccup counts as a death", []edit{
 		{"commit/detector.go", "now.Sub(d.SparedAt)) > SilentAfter", "now.Sub(d.SparedAt)) > QuietAfter"},
