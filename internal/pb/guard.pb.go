@@ -90,7 +90,9 @@ type Measures struct {
 	// The same of chunks that have changed hands in this attempt, by their new owner. Anybody may have made those results.
 	MovedSlices []*Measures_Slice `protobuf:"bytes,3,rep,name=moved_slices,json=movedSlices,proto3" json:"moved_slices,omitempty"`
 	// For each chunk that the digest draws: the result's norm, and a sketch of the member's part less the result.
-	Residuals     []float32 `protobuf:"fixed32,420,rep,packed,name=residuals,proto3" json:"residuals,omitempty"`
+	Residuals []float32 `protobuf:"fixed32,420,rep,packed,name=residuals,proto3" json:"residuals,omitempty"`
+	// Those chunks.
+	Drawn         []uint32 `protobuf:"varint,430,rep,packed,name=drawn,proto3" json:"drawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *Measures) GetResiduals() []float32 {
 	return nil
 }
 
+func (x *Measures) GetDrawn() []uint32 {
+	if x != nil {
+		return x.Drawn
+	}
+	return nil
+}
+
 // A Guard is what a stage knows of its peers' conduct after some step. Each receipt passes it on to the next.
 type Guard struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -162,6 +171,8 @@ type Guard struct {
 	Gradients   *Guard_Usual  `protobuf:"bytes,3,opt,name=gradients,proto3" json:"gradients,omitempty"`
 	// The weight that goes with that size.
 	Weight float32 `protobuf:"fixed32,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The logarithm of the largest norm that has ever been usual.
+	PeakLogNorm *float32 `protobuf:"fixed32,429,opt,name=peak_log_norm,json=peakLogNorm,proto3,oneof" json:"peak_log_norm,omitempty"`
 	// The part of its gradients that have lately been large, but not wild.
 	Outliers float32 `protobuf:"fixed32,7,opt,name=outliers,proto3" json:"outliers,omitempty"`
 	// In a pipeline: what its peers pass on to the next stage, and back to the one before.
@@ -169,10 +180,8 @@ type Guard struct {
 	Backward *Guard_Usual `protobuf:"bytes,6,opt,name=backward,proto3" json:"backward,omitempty"`
 	// And the usual weight of a microbatch, or 0.
 	PerMicrobatch float32 `protobuf:"fixed32,8,opt,name=per_microbatch,json=perMicrobatch,proto3" json:"per_microbatch,omitempty"`
-	// The last step in which the members' residuals did not cancel, though other owners made the same result.
-	SpoiltSumsStep uint64 `protobuf:"varint,423,opt,name=spoilt_sums_step,json=spoiltSumsStep,proto3" json:"spoilt_sums_step,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
@@ -233,6 +242,13 @@ func (x *Guard) GetWeight() float32 {
 	return 0
 }
 
+func (x *Guard) GetPeakLogNorm() float32 {
+	if x != nil && x.PeakLogNorm != nil {
+		return *x.PeakLogNorm
+	}
+	return 0
+}
+
 func (x *Guard) GetOutliers() float32 {
 	if x != nil {
 		return x.Outliers
@@ -257,13 +273,6 @@ func (x *Guard) GetBackward() *Guard_Usual {
 func (x *Guard) GetPerMicrobatch() float32 {
 	if x != nil {
 		return x.PerMicrobatch
-	}
-	return 0
-}
-
-func (x *Guard) GetSpoiltSumsStep() uint64 {
-	if x != nil {
-		return x.SpoiltSumsStep
 	}
 	return 0
 }
@@ -556,11 +565,12 @@ type Guard_Record struct {
 	Steps uint32 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Its usual weight in those.
 	Weight float32 `protobuf:"fixed32,3,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The logarithm of its usual size in those, from a third to 5.
-	LogSize float32 `protobuf:"fixed32,11,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
-	// The steps in a row in which its weight has been odd, though no alarm, and the first of them.
-	OddWeights     uint32 `protobuf:"varint,426,opt,name=odd_weights,json=oddWeights,proto3" json:"odd_weights,omitempty"`
-	OddWeightsStep uint64 `protobuf:"varint,427,opt,name=odd_weights_step,json=oddWeightsStep,proto3" json:"odd_weights_step,omitempty"`
+	// The logarithms of its usual size in those, and of its usual norm.
+	LogSize float32  `protobuf:"fixed32,11,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	LogNorm *float32 `protobuf:"fixed32,428,opt,name=log_norm,json=logNorm,proto3,oneof" json:"log_norm,omitempty"`
+	// The steps in a row in which its weight or size has been odd, though no alarm, and the first of them.
+	OddSteps     uint32 `protobuf:"varint,426,opt,name=odd_steps,json=oddSteps,proto3" json:"odd_steps,omitempty"`
+	OddSinceStep uint64 `protobuf:"varint,427,opt,name=odd_since_step,json=oddSinceStep,proto3" json:"odd_since_step,omitempty"`
 	// Running means of its agreement and of that figure's square, and how many steps they have had.
 	Agreement        float32 `protobuf:"fixed32,4,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	AgreementSquared float32 `protobuf:"fixed32,5,opt,name=agreement_squared,json=agreementSquared,proto3" json:"agreement_squared,omitempty"`
@@ -639,16 +649,23 @@ func (x *Guard_Record) GetLogSize() float32 {
 	return 0
 }
 
-func (x *Guard_Record) GetOddWeights() uint32 {
-	if x != nil {
-		return x.OddWeights
+func (x *Guard_Record) GetLogNorm() float32 {
+	if x != nil && x.LogNorm != nil {
+		return *x.LogNorm
 	}
 	return 0
 }
 
-func (x *Guard_Record) GetOddWeightsStep() uint64 {
+func (x *Guard_Record) GetOddSteps() uint32 {
 	if x != nil {
-		return x.OddWeightsStep
+		return x.OddSteps
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetOddSinceStep() uint64 {
+	if x != nil {
+		return x.OddSinceStep
 	}
 	return 0
 }
@@ -926,12 +943,13 @@ var File_swarmweave_v1_guard_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/guard.proto\x12\rswarmweave.v1\"\xea\x02\n" +
+	"\x19swarmweave/v1/guard.proto\x12\rswarmweave.v1\"\x81\x03\n" +
 	"\bMeasures\x122\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1c.swarmweave.v1.Measures.PartR\x05parts\x125\n" +
 	"\x06slices\x18\x02 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\x06slices\x12@\n" +
 	"\fmoved_slices\x18\x03 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\vmovedSlices\x12\x1d\n" +
-	"\tresiduals\x18\xa4\x03 \x03(\x02R\tresiduals\x1a_\n" +
+	"\tresiduals\x18\xa4\x03 \x03(\x02R\tresiduals\x12\x15\n" +
+	"\x05drawn\x18\xae\x03 \x03(\rR\x05drawn\x1a_\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x02R\x04norm\x12!\n" +
@@ -940,26 +958,26 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\x9d\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xdc\n" +
 	"\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
 	"\tgradients\x18\x03 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\tgradients\x12\x16\n" +
-	"\x06weight\x18\x04 \x01(\x02R\x06weight\x12\x1a\n" +
+	"\x06weight\x18\x04 \x01(\x02R\x06weight\x12(\n" +
+	"\rpeak_log_norm\x18\xad\x03 \x01(\x02H\x00R\vpeakLogNorm\x88\x01\x01\x12\x1a\n" +
 	"\boutliers\x18\a \x01(\x02R\boutliers\x124\n" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
-	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x12)\n" +
-	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\xbe\x04\n" +
+	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x1a\xe4\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x02R\x06weight\x12\x19\n" +
-	"\blog_size\x18\v \x01(\x02R\alogSize\x12 \n" +
-	"\vodd_weights\x18\xaa\x03 \x01(\rR\n" +
-	"oddWeights\x12)\n" +
-	"\x10odd_weights_step\x18\xab\x03 \x01(\x04R\x0eoddWeightsStep\x12\x1c\n" +
+	"\blog_size\x18\v \x01(\x02R\alogSize\x12\x1f\n" +
+	"\blog_norm\x18\xac\x03 \x01(\x02H\x00R\alogNorm\x88\x01\x01\x12\x1c\n" +
+	"\todd_steps\x18\xaa\x03 \x01(\rR\boddSteps\x12%\n" +
+	"\x0eodd_since_step\x18\xab\x03 \x01(\x04R\foddSinceStep\x12\x1c\n" +
 	"\tagreement\x18\x04 \x01(\x02R\tagreement\x12+\n" +
 	"\x11agreement_squared\x18\x05 \x01(\x02R\x10agreementSquared\x12\x1a\n" +
 	"\bmeasured\x18\x06 \x01(\rR\bmeasured\x12\x16\n" +
@@ -973,7 +991,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\acharges\x18\xa5\x03 \x01(\rR\acharges\x123\n" +
 	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x12\x1b\n" +
 	"\bevidence\x18\xa8\x03 \x01(\x02R\bevidence\x12$\n" +
-	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
+	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepB\v\n" +
+	"\t_log_normJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acharges\x18\x02 \x01(\rR\acharges\x1a\xaa\x01\n" +
@@ -988,7 +1007,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\tComplaint\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\x06R\awitness\x12\x12\n" +
-	"\x04step\x18\x03 \x01(\x04R\x04step\"\xbf\x01\n" +
+	"\x04step\x18\x03 \x01(\x04R\x04stepB\x10\n" +
+	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\xbf\x01\n" +
 	"\bSighting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bbackward\x18\x02 \x01(\bR\bbackward\x12\"\n" +
@@ -1064,7 +1084,9 @@ func file_swarmweave_v1_guard_proto_init() {
 	if File_swarmweave_v1_guard_proto != nil {
 		return
 	}
+	file_swarmweave_v1_guard_proto_msgTypes[1].OneofWrappers = []any{}
 	file_swarmweave_v1_guard_proto_msgTypes[4].OneofWrappers = []any{}
+	file_swarmweave_v1_guard_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

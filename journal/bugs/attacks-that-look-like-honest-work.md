@@ -1,13 +1,14 @@
-# A flipped sign, or a weight that was always false, counts until it is revoked
+# A flipped sign, or a weight or size that was always false, counts until it is revoked
 
 **Open.** WRONG
 
 **Found** while making the guard leave honest runs alone. K47, K48.
 
-**It shows** when a member negates its gradients at their usual size, or claims far too much weight from its first step. `status` names it, but it counts in full.
+**It shows** when a member negates its gradients at their usual size, or from its first step claims far too much weight, or outside a pipeline has up to 25 times the size. `status` names it, but it counts in full.
+The first steps of any other attack count too, so a run of 150 steps ends up to 3.8% over the clean loss, where the aim is 2%.
 
-**Cause.** Honest data of another label, and a large batch of other data, give the same measures. The rules that caught these attacks changed honest runs.
+**Cause.** Honest data of another label, a large batch of other data, a joiner's unlearnt data and an honest spike give the same measures. The rules that caught these attacks changed honest runs.
 
-**Tried.** [entry 335](../335-a-gradient-counts-whole.md) has the attempt to tell them apart. It would take a second computation of the same samples. `init --max-weight` bounds the weight.
+**Tried.** Entries [335](../335-a-gradient-counts-whole.md) and [377](../377-a-key-is-held-against-itself.md) have the attempts to tell them apart. It would take a second computation of the same samples. `init --max-weight` and `--max-norm` bound them.
 
-**Tests**, marked as expected to fail: `TestAWrongSignIsKeptOut`, `TestAWeightThatWasAlwaysFalseIsKeptOut`.
+**Tests**, marked as expected to fail: `TestAWrongSignIsKeptOut`, `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestASlipFromTheFirstStepIsCaught`, `TestNoiseOfTenTimesTheSizeNeverCounts`.

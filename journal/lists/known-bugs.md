@@ -47,15 +47,15 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K41 | open | [An export's running statistics are one machine's](../bugs/an-exports-statistics-are-one-machines.md) | `test_an_export_has_the_statistics_of_all_machines` |
 | K42 | open | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
 | K43 | fixed | [One quick key committed alone, if the others computed for longer than the deadline](../bugs/a-quick-key-shuts-the-others-out.md) |  |
-| K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K45 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K46 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
+| K45 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
+| K46 | partly fixed | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestFalseSumsAbortNoLateStep` |
 | K47 | open | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestAWrongSignIsKeptOut` |
 | K48 | open | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestAWrongSignIsKeptOut` |
-| K49 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K50 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K51 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K52 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K49 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestWildActivationsBesideOneNeighbourSuspendTheirSender` |
+| K50 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `test_a_wild_vector_is_kept_out_of_a_plain_average` |
+| K51 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestHalfOfTheVotersCannotCommitAResultThatIsNotFinite` |
+| K52 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestTwoNeighboursFrameNobody` |
 | K53 | open | [One invite makes many keys](../bugs/one-invite-makes-many-keys.md) | no test |
 | K54 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K55 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
@@ -63,9 +63,9 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K57 | open | [The first trainer picks the values of a new head](../bugs/first-trainer-picks-other-new-tensors.md) | `test_the_first_trainer_does_not_choose_the_values_of_new_adapters` |
 | K58 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K59 | open | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) | `TestAMemberWhoseDownloadNeverEndsAbortsNoStep` |
-| K60 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
-| K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K60 | partly fixed | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestOneOfTwoMembersCannotAbortEveryStep` |
+| K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestAPeerThatClaimsGreatSpeedSwallowsNothing` |
+| K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestALiarBesideOneReplicaStopsNoCheckpoints` |
 | K63 | open | [A restore gives an invite its uses back, and forgets bans for a while](../bugs/a-restore-gives-an-invite-its-uses-back.md) | `TestASpentInviteStaysSpentAfterARestore` |
 | K64 | partly fixed | [A backup can sign code for every volunteer](../bugs/a-backup-can-sign-code.md) | `TestABackupCannotSignCode` |
 | K65 | fixed | [Invites and tokens showed in `ps` for the whole run](../bugs/invites-and-tokens-show-in-ps.md) |  |
@@ -128,7 +128,7 @@ The proofs and later finds that are not fixed.
 | [A late save passes for a lone member's second computation](../bugs/a-late-save-passes-for-a-second-computation.md) | `TestASaveThatWasPutOffIsNoSecondComputation` |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
-| [An honest joiner with very different data can be suspended](../bugs/an-honest-joiner-can-be-suspended.md) | no test |
+| [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
 | [An upgraded run takes an edition that adds a key to the model's configuration](../bugs/an-upgraded-run-takes-an-added-key.md) | `TestAnUpgradedRunsEditionAddsNothingToItsModel` |
 | [DiLoCo's steps that were computed in a pause keep the old factor](../bugs/local-steps-in-a-pause-keep-the-old-factor.md) | no test |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |

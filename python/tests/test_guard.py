@@ -85,7 +85,7 @@ def test_a_peer_whose_gradients_are_absurd_is_suspended(swarm_of, together):
         together(train, together(wrap, peers), ["ada", "ben", "cai"], [1, 1, 65536])
 
 
-def test_plain_averages_are_not_judged(swarm_of, together):
+def plain_members(swarm_of, together):
     swarm, *peers = swarm_of(1024, "ada", "ben", "cai")
 
     def average(peer, factor):
@@ -93,7 +93,23 @@ def test_plain_averages_are_not_judged(swarm_of, together):
             peer.average([torch.ones(1024) * (factor if step > 6 else 1)])
 
     together(average, peers, [1, 1, -50])
-    assert {(m.weight, m.size) for receipt in swarm.receipts() for m in receipt.members} == {(1, None)}
+    return [member for receipt in swarm.receipts() for member in receipt.members]
+
+
+def test_plain_averages_are_not_judged(swarm_of, together):
+    assert {(m.weight, m.size) for m in plain_members(swarm_of, together)} == {(1, None)}
+
+
+class AllCount(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=AllCount, reason="journal/bugs/a-liar-can-bias-or-stop-a-stage.md")
+def test_a_wild_vector_is_kept_out_of_a_plain_average(swarm_of, together):
+    names = [member.name for member in plain_members(swarm_of, together)]
+    assert names.count("ada") == names.count("ben") == 12
+    if names.count("cai") == 12:
+        raise AllCount
 
 
 @pytest.mark.parametrize(("value", "is_taken"), [(-4.0, True), (6.0, False), (torch.nan, False)])

@@ -46,16 +46,19 @@ func agreements(peers []Peer) []*float32 {
 	return agreed
 }
 
-// isReversed tells a large gradient from an honest spike. It opposes the rest by far more than chance has made its member's, or
-// straight after an alarm, unless chance often makes those oppose.
+// isReversed tells a large gradient from an honest spike. It opposes the rest by far more than chance has made its member's.
+// Straight after an alarm, half of that will do.
 func isReversed(record *pb.Guard_Record, agreement *float32) bool {
-	const opposed, deviations, narrow, steady = -0.05, 4, 0.25, 0.6
-	if agreement == nil || *agreement > opposed || record.GetMeasured() < memorySteps/4 {
+	const opposed = 0.05 // or less, if its agreement has never been much
+	deviations, measured := 4.0, uint32(memorySteps/2)
+	if record.GetAlarms() > freshAlarm {
+		deviations, measured = deviations/2, measured/2
+	}
+	if agreement == nil || record.GetMeasured() < measured || -*agreement < min(opposed, max(2*leastAgreement, record.Agreement/2)) {
 		return false
 	}
 	spread := math.Sqrt(float64(max(0, record.AgreementSquared-record.Agreement*record.Agreement)))
-	isBeyondChance := record.Measured >= memorySteps/2 && float64(record.Agreement-*agreement) > deviations*spread
-	return isBeyondChance || (record.Alarms >= 1 && (spread < narrow || steadiness(record) > steady))
+	return float64(record.Agreement-*agreement) > deviations*spread
 }
 
 func noteAgreement(record *pb.Guard_Record, agreement float64) {

@@ -33,6 +33,8 @@ type Peer struct {
 	// Measures and Norms are what it has reported in the open attempt, or nil.
 	Measures *pb.Measures
 	Norms    *pb.Norms
+	// IsPipelined says that it is dealt microbatches, and brings no data of its own.
+	IsPipelined bool
 	// Sightings are what its neighbours in a pipeline say of it.
 	Sightings []Sighting
 	// Sources is what MainSources gives.
@@ -57,7 +59,6 @@ type Step struct {
 	accused  []accusation
 	pending  map[vector.Digest][]accusation // for each result that has been in doubt: the owners that have yet to be replaced
 	hadMoved bool                           // of the last result that was reviewed
-	isSpoilt bool                           // the sums have refuted a result that other owners then made again
 }
 
 // An accusation is of an owner, whose slices others then compute again.
@@ -98,7 +99,7 @@ func New(number uint64, last *pb.Guard) *Step {
 func (s *Step) Adopt(record *pb.Guard_Record) {
 	if (record.AlarmStep > 0 || IsSuspect(record)) && s.records[record.Id] == nil {
 		record = pb.ShallowCopy(record)
-		record.Steps, record.Weight, record.LogSize = 0, 0, 0
+		record.Steps, record.Weight, record.LogSize, record.LogNorm = 0, 0, 0, nil
 		s.records[record.Id] = record
 	}
 }

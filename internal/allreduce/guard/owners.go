@@ -72,7 +72,7 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 		return Verdict{Wild: wild}
 	}
 	pending, isRepeated := s.pending[result.Digest]
-	suspects, isRefuted := s.suspects(peers, result)
+	suspects := s.suspects(peers, result)
 	if !isRepeated || s.hadMoved { // the wrong owner may have been replaced, and by the very one that had made its chunks
 		pending = suspects
 	}
@@ -96,7 +96,6 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 		s.pending[result.Digest] = slices.Delete(pending, i, i+1)
 		return verdict
 	}
-	s.isSpoilt = s.isSpoilt || (isRepeated && isRefuted)
 	if norm, chunk := resultNorm(peers); s.isTooLarge(peers, norm) {
 		s.isHearsay = !isRepeated
 		verdict.Wild = s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
@@ -119,10 +118,9 @@ func (s *Step) isTooLarge(peers []Peer, norm float64) bool {
 	return norm > slack*s.meanNorm(peers)+leastNorm
 }
 
-// suspects lists the owners that may have spoilt a result, once each and the likeliest first. The sums refute it only if
-// all members have spoken, as one chunk may be all a silent member's.
-func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefuted bool) {
-	proofs, worstOwners, isComplete := addUp(peers, result)
+// suspects lists the owners that may have spoilt a result, once each and the likeliest first.
+func (s *Step) suspects(peers []Peer, result Result) (all []accusation) {
+	proofs, worstOwners := addUp(peers, result)
 	if norm, chunk := resultNorm(peers); s.isTooLarge(peers, norm) {
 		for _, seat := range result.ownersOf(chunk) {
 			all = append(all, accusation{seat: seat, isAnswerable: true, causes: understaters(peers, seat)})
@@ -134,13 +132,11 @@ func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefute
 			all = append(all, a)
 		}
 	}
-	if spoilt := s.last.GetSpoiltSumsStep(); spoilt == 0 || s.number > spoilt+mutedSteps {
-		// Of more members, any could have every step aborted, and not be found. A late step is worth that risk, or a liar need only dawdle.
-		members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })
-		isSure := len(members) <= 2 && !slices.ContainsFunc(members, func(p Peer) bool { return p.Measures.GetResiduals() == nil })
-		for _, seat := range worstOwners {
-			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure || result.IsLate}), isComplete
-		}
+	// Of more members, any could have every step aborted, and not be found. A late step is worth that risk, or a liar need only dawdle.
+	members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })
+	isSure := len(members) <= 2 && !slices.ContainsFunc(members, func(p Peer) bool { return p.Measures.GetResiduals() == nil })
+	for _, seat := range worstOwners {
+		all = append(all, accusation{seat: seat, isGrave: isSure || result.IsLate})
 	}
 	var once []accusation
 	for _, a := range all {
@@ -151,7 +147,7 @@ func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefute
 			once = append(once, a)
 		}
 	}
-	return once, isRefuted
+	return once
 }
 
 // coOwners have sent an owner the other groups' means of its chunks.

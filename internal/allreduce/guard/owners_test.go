@@ -63,13 +63,13 @@ func TestASilentMemberHidesNoLieInAnOwnersOnlyChunk(t *testing.T) {
 }
 
 // So it is with an embedding's row.
-func TestAChunkThatIsAllASilentMembersCostsARetryAndMutesNothing(t *testing.T) {
+func TestAChunkThatIsAllASilentMembersCostsOnlyARetry(t *testing.T) {
 	s := newStage(t, 4, 4, 4, 4, 4, 4, 4, 4)
 	for _, v := range s.volunteers[:7] {
 		v.gradient = func(values []float32) { clear(values[:chunkValues]) }
 	}
 	s.volunteers[7].measures = (*pb.Measures).Reset
-	if s.round(); s.attempts != 2 || s.aborted != "" || s.last.SpoiltSumsStep != 0 || alarmed(s.last) != nil {
+	if s.round(); s.attempts != 2 || s.aborted != "" || alarmed(s.last) != nil {
 		t.Errorf("it takes %d attempts; aborted: %q; the guard is %v", s.attempts, s.aborted, s.last)
 	}
 }
@@ -96,17 +96,21 @@ func TestAnHonestOwnerMayOutweighAMemberThatOpposesIt(t *testing.T) {
 	}
 }
 
-func TestFalseResidualsCostARetryNowAndThenAndFrameNobody(t *testing.T) {
-	s, retries := newStage(t, 4, 4, 4, 4), 0
-	s.volunteers[3].measures = func(m *pb.Measures) { m.Residuals[1] = 1e30 }
-	s.run(130, func() {
-		s.allCount()
-		retries += s.attempts - 1
+func TestFalseResidualsCostOneRetryFrameNobodyAndHideNoLaterLie(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	s.volunteers[3].measures = spoilSums
+	s.run(100, func() {
+		if s.allCount(); s.attempts > 2 || s.aborted != "" {
+			t.Fatalf("step %d takes %d attempts; aborted: %q", s.step, s.attempts, s.aborted)
+		}
 	})
-	if retries != 2 {
-		t.Errorf("%d retries", retries)
+	s.volunteers[3].measures, s.volunteers[0].mean = nil, times(0.5) // which no reach objects to
+	if s.round(); !s.isTrue {
+		t.Error("a false result commits")
 	}
 }
+
+func spoilSums(m *pb.Measures) { m.Residuals[1] = 1e30 }
 
 // linked closes a step of two groups whose owners are seats 0 and 1. Both groups object until seat 1 is replaced, or seat 0 if the
 // liar wants it so.

@@ -21,8 +21,8 @@ const (
 	mostSuspensions = 256
 	// A heavy member's size may be as little as this of the most that is usual for its weight.
 	leastSize = 1.0 / 3
-	// So many odd weights in a row name a suspect.
-	tellingOddWeights = 3
+	// So many odd weights or sizes in a row name a suspect.
+	tellingOddSteps = 3
 )
 
 // An Outcome is what a step's receipt has to say.
@@ -47,9 +47,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	next, measures := &pb.Guard{}, make([]Measure, len(peers))
 	next.Gradients, next.Weight = w.standardAfter(s.last, peers)
 	next.Outliers, next.PerMicrobatch = w.outliersAfter(s.last), cmp.Or(float32(w.perMicrobatch), s.last.GetPerMicrobatch())
-	if next.SpoiltSumsStep = s.last.GetSpoiltSumsStep(); s.isSpoilt {
-		next.SpoiltSumsStep = s.number
-	}
+	next.PeakLogNorm = w.peakAfter(s.last)
 	offences, causes := s.offences(peers, w, outcome.Digest, next)
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
@@ -61,9 +59,10 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 			s.alarm(record, offences[seat])
 			record.Alarms++
 			charge(record, causes[seat])
+			agreed[seat] = nil // or a reversal would become usual
 		} else if p.contributes() && outcome.Digest != nil && !s.isUncleared(next, p) {
-			noteSound(record, p.Weight, found.logSize)
-			s.noteWeight(record, found.hasOddWeight)
+			noteSound(record, p.Weight, found)
+			s.noteOddity(record, found.isOdd)
 		}
 	}
 	s.noteEvidence(records, agreed)
@@ -109,26 +108,28 @@ func (s *Step) alarm(record *pb.Guard_Record, offence pb.Offence) {
 	record.Offence, record.AlarmStep, record.SinceStep = offence, s.number, cmp.Or(record.SinceStep, s.number)
 }
 
-func noteSound(record *pb.Guard_Record, weight, logSize float64) {
+func noteSound(record *pb.Guard_Record, weight float64, found finding) {
 	record.Steps = min(record.Steps+1, memorySteps)
 	part, logWeight := 1/float64(record.Steps), math.Log(weight)
 	record.Weight = float32(math.Exp(float64(toward(float32(math.Log(cmp.Or(float64(record.Weight), weight))), logWeight, part))))
-	// A minority's data comes to pull harder as the model learns, so the usual size follows it. It follows no leap, or a slip
-	// from a run's first step on would become usual.
-	if logSize > float64(record.LogSize)+math.Log(wildFactor) {
-		logSize = float64(record.LogSize)
+	followed := math.Log(wildFactor)
+	if record.Alarms > 0 { // or a slip would become usual by its smaller steps
+		followed = math.Log(largeSize)
 	}
-	record.LogSize = toward(record.LogSize, max(math.Log(leastSize), min(logSize, math.Log(farBeyond))), part)
+	if found.hasSize && found.logLeap <= followed {
+		record.LogSize = toward(record.LogSize, max(math.Log(leastSize), found.logSize), part)
+		record.LogNorm = new(toward(*cmp.Or(record.LogNorm, new(float32(found.logNorm))), found.logNorm, part))
+	}
 	if record.Alarms *= fading; record.Alarms < faded {
 		record.Alarms = 0
 	}
 }
 
-func (s *Step) noteWeight(record *pb.Guard_Record, isOdd bool) {
+func (s *Step) noteOddity(record *pb.Guard_Record, isOdd bool) {
 	if isOdd {
-		record.OddWeights, record.OddWeightsStep = record.OddWeights+1, cmp.Or(record.OddWeightsStep, s.number)
+		record.OddSteps, record.OddSinceStep = record.OddSteps+1, cmp.Or(record.OddSinceStep, s.number)
 	} else {
-		record.OddWeights, record.OddWeightsStep = 0, 0
+		record.OddSteps, record.OddSinceStep = 0, 0
 	}
 }
 
@@ -205,8 +206,10 @@ func Suspicion(record *pb.Guard_Record) (offence pb.Offence, sinceStep uint64) {
 		return record.Offence, record.SinceStep
 	case record.Evidence >= tellingEvidence:
 		return pb.Offence_OFFENCE_DIRECTION, record.EvidenceStep
-	case record.OddWeights >= tellingOddWeights:
-		return pb.Offence_OFFENCE_WEIGHT, record.OddWeightsStep
+	case record.OddSteps >= tellingOddSteps && float64(record.LogSize) > math.Log(largeSize):
+		return pb.Offence_OFFENCE_SIZE, record.OddSinceStep
+	case record.OddSteps >= tellingOddSteps:
+		return pb.Offence_OFFENCE_WEIGHT, record.OddSinceStep
 	}
 	return pb.Offence_OFFENCE_UNSPECIFIED, 0
 }

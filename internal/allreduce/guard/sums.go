@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -12,20 +14,37 @@ import (
 // averages the sketches. For a true mean they cancel but for the result's coding, whatever the gradients are like and however few
 // the members. Each member that has not spoken leaves room for its part. Any one can spoil the sums, so they are never held against a key.
 
-const (
-	drawnChunks, sketchValues = 16, 16
-	// Sums that are spoilt though the result is true cost a retry. They are then not heard for so many steps.
-	mutedSteps = 64
-)
+const drawnChunks, sketchValues = 16, 16
 
-// Draw picks one chunk from each of some equal stretches of a vector.
-func Draw(digest vector.Digest, chunks int) []int {
-	dice, drawn := rand.New(rand.NewChaCha8(digest)), make([]int, min(drawnChunks, chunks))
+// Draw picks one chunk from each of some equal stretches of a vector, and then one from each slice that has none yet.
+func Draw(digest vector.Digest, chunks int, owned []allreduce.Slice) []uint32 {
+	dice, drawn := rand.New(rand.NewChaCha8(digest)), make([]uint32, min(drawnChunks, chunks))
+	pick := func(from, to int) uint32 { return uint32(from + dice.IntN(to-from)) }
 	for i := range drawn {
-		from, to := i*chunks/len(drawn), (i+1)*chunks/len(drawn)
-		drawn[i] = from + dice.IntN(to-from)
+		drawn[i] = pick(i*chunks/len(drawn), (i+1)*chunks/len(drawn))
+	}
+	for _, slice := range owned {
+		if slice.From < slice.To && !slices.ContainsFunc(drawn, func(chunk uint32) bool { return slice.From <= int(chunk) && int(chunk) < slice.To }) {
+			drawn = append(drawn, pick(slice.From, slice.To))
+		}
 	}
 	return drawn
+}
+
+// commonDraw has the slices' chunks only if all members have sketched the same ones. Slices move, so the conductor's may be newer
+// than theirs. And any chunk may be all a silent member's, which would cost a stage of many slices a retry in too many steps.
+func commonDraw(peers []Peer, result Result) []uint32 {
+	stretches := Draw(result.Digest, result.Chunks, nil)
+	var draws [][]uint32
+	for _, p := range peers {
+		if p.contributes() {
+			draws = append(draws, p.Measures.GetDrawn())
+		}
+	}
+	if draws = slices.CompactFunc(draws, slices.Equal); len(draws) != 1 || len(draws[0]) <= len(stretches) {
+		return stretches
+	}
+	return append(stretches, draws[0][len(stretches):]...)
 }
 
 // AppendResidual takes a drawn chunk of a member's part, as its owner decodes it, and of the result. It appends the result's norm, and
@@ -58,23 +77,23 @@ const (
 	refuted
 )
 
-// addUp returns each seat's proof, the owners of the worst chunk if any is refuted, and whether all members have spoken.
-func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int, isComplete bool) {
+// addUp returns each seat's proof, and the owners of the worst chunk if any is refuted.
+func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 	// One true chunk in 10^10 has over five times the error that is expected. A negated one has an error of three times its squares, or more.
 	const chance, telling = 4, 1.5
 	type tally struct{ errors, chunks float64 }
 	tallies := make([]tally, len(peers))
 	proofs = make([]proof, len(peers))
-	drawn, worst := Draw(result.Digest, result.Chunks), 0.0
+	drawn, worst := commonDraw(peers, result), 0.0
 	chunkErrors, isComplete := relativeErrors(peers, len(drawn), result.Noise)
 	for i, relative := range chunkErrors {
-		for _, seat := range result.ownersOf(drawn[i]) {
+		for _, seat := range result.ownersOf(int(drawn[i])) {
 			t := tallies[seat]
 			tallies[seat] = tally{t.errors + relative, t.chunks + 1}
 		}
 	}
 	for i, relative := range chunkErrors {
-		owners := result.ownersOf(drawn[i])
+		owners := result.ownersOf(int(drawn[i]))
 		for _, seat := range owners {
 			t := tallies[seat]
 			switch most := 1 + chance/math.Sqrt(t.chunks); {
@@ -87,7 +106,7 @@ func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int, isCo
 			}
 		}
 	}
-	return proofs, worstOwners, isComplete
+	return proofs, worstOwners
 }
 
 // relativeErrors has each drawn chunk's squared error, over what a true mean is expected to have. It is complete if all members have spoken.
@@ -101,7 +120,7 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 		if !p.contributes() {
 			continue
 		}
-		if total += p.Weight; len(p.Measures.GetResiduals()) == chunks*(1+sketchValues) {
+		if total += p.Weight; len(p.Measures.GetResiduals()) >= chunks*(1+sketchValues) {
 			members, groups, heard = append(members, p), max(groups, p.Group+1), heard+p.Weight*p.Norm*p.Norm
 		} else {
 			isComplete, unheard = false, unheard+p.Weight*p.Weight*(p.Norm*p.Norm+whole*whole)

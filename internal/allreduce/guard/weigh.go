@@ -33,20 +33,24 @@ type weighing struct {
 	// The standard is the medians of the weights and of the energies' logarithms. There is none without three voices.
 	weight, logEnergy float64
 	hasStandard       bool
+	// The logarithm of the largest norm that has been usual. Data that the model has yet to learn gives gradients like those.
+	peak float64
 	// What a microbatch usually weighs, or 0, and how well a member usually agrees.
 	perMicrobatch, agreement float64
 }
 
 type finding struct {
-	offence      pb.Offence
-	isWild       bool    // it is to be left out
-	hasOddWeight bool    // which is no alarm, as a large batch of other data would look the same
-	isRefuted    bool    // its owners have seen a far larger norm than it said
-	isHearsay    bool    // that is one owner's word, which is good for no alarm
-	hasSize      bool    // its vector is not zeros
-	logNorm      float64 // by the owners' word, if that is more
-	logSize      float64 // over the most that is usual for its weight
-	likeLogSize  float64
+	offence     pb.Offence
+	isWild      bool    // it is to be left out
+	isOdd       bool    // in weight or size, which is no alarm, as other data would look the same
+	isRefuted   bool    // its owners have seen a far larger norm than it said
+	isHearsay   bool    // that is one owner's word, which is good for no alarm
+	wasAlarming bool    // it has alarms from earlier steps, so it does not widen the limits
+	hasSize     bool    // its vector is not zeros
+	logNorm     float64 // by the owners' word, if that is more
+	logSize     float64 // over the most that is usual for its weight
+	likeLogSize float64
+	logLeap     float64 // over its own usual size, or its own usual norm if that is less
 }
 
 func (f finding) alarm() pb.Offence {
@@ -62,6 +66,7 @@ func (s *Step) weigh(peers []Peer) weighing {
 	for seat, p := range peers {
 		found := &w.members[seat]
 		norm := max(p.Norm, s.norms[seat])
+		found.wasAlarming = s.records[p.ID].GetAlarms() > 0
 		found.isRefuted, found.isHearsay = norm > p.Norm, s.isHearsay && norm > p.Norm
 		if p.contributes() && norm > leastNorm {
 			found.hasSize, found.logNorm = true, math.Log(norm)
@@ -73,6 +78,9 @@ func (s *Step) weigh(peers []Peer) weighing {
 		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(last.LogSize))
 	}
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
+	if w.peak = w.logNorm(); s.last != nil && s.last.PeakLogNorm != nil {
+		w.peak = float64(*s.last.PeakLogNorm)
+	}
 	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
 	for seat, agreement := range agreements(peers) {
@@ -86,6 +94,8 @@ func (s *Step) weigh(peers []Peer) weighing {
 	}
 	return w
 }
+
+func (w weighing) logNorm() float64 { return (w.logEnergy - math.Log(w.weight)) / 2 }
 
 // size holds every norm against the standard, and finds how large each member's like are: those nearest to it in weight.
 func (w weighing) size(peers []Peer) {
@@ -116,7 +126,11 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	if found.hasSize {
 		energy = math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
 	}
-	if found.hasSize && found.logSize-w.ownLogSize(*found, p, record) > tolerated {
+	excess := found.logSize - w.ownLogSize(*found, p, record)
+	if found.logLeap = excess; record.GetSteps() > 0 && record.LogNorm != nil && found.logSize <= w.mostLogSize()+tolerated {
+		found.logLeap = min(excess, found.logNorm-float64(*record.LogNorm)) // it is no fault that the others' have shrunk
+	}
+	if found.hasSize && excess > tolerated && found.logLeap > math.Log(largeSize) {
 		found.offence = pb.Offence_OFFENCE_SIZE
 		found.isWild = found.isRefuted || (found.logSize > tolerated && energy/2 > tolerated+math.Log(farBeyond))
 		return
@@ -129,18 +143,32 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 		most = farFromSeen * w.perMicrobatch * (seen + 1) // one may be on its way
 		isOdd, isBorne = p.Weight > most, energy <= math.Log(borneEnergy)+leeway
 	}
-	if found.hasOddWeight = isOdd; !isBorne && most > 0 && p.Weight > most {
+	if found.isOdd = isOdd || found.logSize > tolerated; !isBorne && most > 0 && p.Weight > most {
 		found.offence = pb.Offence_OFFENCE_WEIGHT
 	}
 }
 
-// ownLogSize is what a member is held against: its own usual size, or a newcomer's like's, as far as its weight can make it small.
+// ownLogSize is what a member is held against, as far as its weight can make that small: its own usual size. A newcomer's data
+// may be of any kind, but a pipeline's peers share theirs, so there it is held against its like. So is one that brings alarms along.
 func (w weighing) ownLogSize(found finding, p Peer, record *pb.Guard_Record) float64 {
-	own := float64(record.GetLogSize())
-	if record.GetSteps() == 0 {
+	own := w.mostLogSize()
+	if record.GetSteps() > 0 {
+		own = min(own, float64(record.LogSize))
+	} else if p.IsPipelined || record.GetAlarms() > 0 {
 		own = min(found.likeLogSize, 0)
 	}
 	return max(own, math.Log(max(leastSize, min(math.Sqrt(w.weight/p.Weight), 1))))
+}
+
+// mostLogSize bounds a member's own usual size.
+func (w weighing) mostLogSize() float64 { return math.Log(farBeyond) + max(0, w.peak-w.logNorm()) }
+
+// peakAfter rises slowly, or one spike of the loss would blunt the rules for good.
+func (w weighing) peakAfter(last *pb.Guard) *float32 {
+	if w.weight == 0 {
+		return cmp.Or(last, &pb.Guard{}).PeakLogNorm
+	}
+	return new(toward(float32(w.peak), max(w.peak, w.logNorm()), 1.0/memorySteps))
 }
 
 // usualAgreement is from 0 to 1, and is 1 until some member has been measured.
@@ -162,7 +190,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 	var logNorms, deviations []float64
 	var sound, logNorm, logWeight float64
 	for seat, found := range w.members {
-		if found.hasSize {
+		if found.hasSize && !found.wasAlarming {
 			logNorms = append(logNorms, found.logNorm)
 		}
 		if found.hasSize && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
@@ -174,7 +202,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 	}
 	usualNorm := median(logNorms)
 	for seat, found := range w.members {
-		if found.hasSize { // from what it would be if all were signal, or all noise
+		if found.hasSize && !found.wasAlarming { // from what it would be if all were signal, or all noise
 			energy := math.Log(peers[seat].Weight) + 2*found.logNorm - w.logEnergy
 			deviations = append(deviations, min(math.Abs(found.logNorm-usualNorm), math.Abs(energy)/2))
 		}
@@ -186,14 +214,14 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 	case 3:
 		spread *= 1.5 // the middle one's is 0
 	}
-	return usualAfter(last.GetGradients(), logNorm/sound, spread, len(deviations)-1), float32(math.Exp(logWeight / sound))
+	return usualAfter(last.GetGradients(), logNorm/sound, spread, max(0, len(deviations)-1)), float32(math.Exp(logWeight / sound))
 }
 
 // outliersAfter follows the part of the gradients that are large, but raise no alarm.
 func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	var large, all float64
 	for _, found := range w.members {
-		if found.hasSize && w.hasStandard && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
+		if found.hasSize && w.hasStandard && !found.wasAlarming && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
 			if all++; found.logSize > math.Log(largeSize) {
 				large++
 			}

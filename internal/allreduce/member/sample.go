@@ -27,6 +27,7 @@ type sample struct {
 	shares map[guard.Share]int // their chunks in this peer's group, or nil if not yet counted under this schedule
 	values [2][]float32
 
+	drawn     []uint32
 	residuals []float32
 	sketched  vector.Digest // the result of which those are
 }
@@ -101,10 +102,11 @@ func (s *step) measures() *pb.Measures {
 	}
 	measures := s.sample.Measures()
 	if s.result.whole() && s.hasOwnValues() {
-		if s.sample.sketched != s.result.digest {
-			s.sample.sketched, s.sample.residuals = s.result.digest, s.residuals()
+		drawn := guard.Draw(s.result.digest, s.Layout.Chunks(), slices.Concat(s.Owners...))
+		if s.sample.sketched != s.result.digest || !slices.Equal(drawn, s.sample.drawn) {
+			s.sample.sketched, s.sample.drawn, s.sample.residuals = s.result.digest, drawn, s.residuals(drawn)
 		}
-		measures.Residuals = s.sample.residuals
+		measures.Drawn, measures.Residuals = s.sample.drawn, s.sample.residuals
 	}
 	return measures
 }
@@ -112,8 +114,9 @@ func (s *step) measures() *pb.Measures {
 func (s *step) hasOwnValues() bool { return s.IsMember(s.me) && s.input != nil && s.input.Weight > 0 }
 
 // residuals codes this member's parts of the chunks that the digest draws once more. It is nil if any cannot be read.
-func (s *step) residuals() (residuals []float32) {
-	for _, chunk := range guard.Draw(s.result.digest, s.Layout.Chunks()) {
+func (s *step) residuals(drawn []uint32) (residuals []float32) {
+	for _, number := range drawn {
+		chunk := int(number)
 		own, result, first := s.buffer(0, chunk), s.buffer(1, chunk), s.Layout.Start(chunk)
 		data, ok := s.ownPart(chunk, s.scratch[:0])
 		if !ok || !s.PartCoder(s.me, chunk).Decode(own, data, first) {

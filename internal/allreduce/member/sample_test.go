@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -26,6 +27,20 @@ const (
 // movedRound has real members average gradients, and returns what they report. The forger, if that is a seat, gives
 // out negated results for the chunks that change hands, before anybody else does.
 func movedRound(t *testing.T, forger int) []guard.Peer {
+	peers, _ := forgedRound(t, firstMoved, func(_ int, f wire.Frame) int {
+		if f.Kind != wire.Result || f.Chunk < firstMoved {
+			return -1
+		}
+		for sign := vector.ValueBytes - 1; sign < len(f.Payload); sign += vector.ValueBytes {
+			f.Payload[sign] ^= 0x80
+		}
+		return forger
+	})
+	return peers
+}
+
+// forgedRound shows forge a copy of each frame. It returns the seat that sends that copy first, or -1.
+func forgedRound(t *testing.T, firstMoved uint32, forge func(from int, f wire.Frame) int) (peers []guard.Peer, result guard.Result) {
 	s := &garbledStage{T: t, now: time.Unix(1e9, 0), schedule: &pb.Schedule{
 		Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: guardedChunks * guardedChunkValues, Guarded: true,
 		Seats:  []*pb.Seat{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}, {Id: 5}},
@@ -39,33 +54,52 @@ func movedRound(t *testing.T, forger int) []guard.Peer {
 		m.HandIn(s.now, 1, testkit.Must(m.Inspector().Finish(testkit.Must(m.Inspector().Open(bytes.NewReader(data), int64(len(data)), 1, uint64(100+seat))))))
 	}
 	var moved vector.Set
-	moved.Add(firstMoved)
-	moved.Add(firstMoved + 1)
+	for chunk := int(firstMoved); chunk < guardedChunks; chunk++ {
+		moved.Add(chunk)
+	}
 	s.schedule.Serial, s.schedule.MovedChunks, s.schedule.Slices[2].To = 2, moved.Append(nil), firstMoved
 	s.schedule.Slices = append(s.schedule.Slices, &pb.Slice{Owner: newOwner + 1, From: firstMoved, To: guardedChunks})
 	for _, m := range s.members {
 		s.follow(m, proto.CloneOf(s.schedule))
 	}
-	s.settle(func(_, to int, f wire.Frame) bool {
-		if forger >= 0 && f.Kind == wire.Result && f.Chunk >= firstMoved {
-			f.Payload = bytes.Clone(f.Payload)
-			for sign := vector.ValueBytes - 1; sign < len(f.Payload); sign += vector.ValueBytes {
-				f.Payload[sign] ^= 0x80
-			}
+	s.settle(func(from, to int, f wire.Frame) bool {
+		f.Payload = bytes.Clone(f.Payload)
+		if forger := forge(from, f); forger >= 0 {
 			f.Checksum = vector.Checksum(f.Payload)
 			s.members[to].Receive(s.now, uint64(forger+1), f)
 		}
 		return true
 	})
-	var peers []guard.Peer
+	result = guard.Result{Chunks: guardedChunks, IsLastOwner: func(int) bool { return false }}
+	for _, slice := range s.schedule.Slices {
+		result.Slices = append(result.Slices, allreduce.Slice{Owner: int(slice.Owner - 1), From: int(slice.From), To: int(slice.To)})
+	}
 	for seat, m := range s.members {
 		p := s.progressOf(m)
 		if len(p.Digest) == 0 {
 			t.Fatalf("seat %d has no result", seat)
 		}
 		peers = append(peers, guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 1, Norm: 175, Measures: p.Measures, Norms: p.Norms})
+		result.Digest = vector.Digest(p.Digest)
 	}
-	return peers
+	return peers, result
+}
+
+// One value of each part changes on its way into the mean.
+func TestTheSumsFindASlightErrorOfAnOwnerOfOneChunk(t *testing.T) {
+	const chunk = guardedChunks - 1
+	for value := -1; value < 12; value++ {
+		v := guard.New(1, nil).Review(forgedRound(t, chunk, func(from int, f wire.Frame) int {
+			if f.Kind != wire.Part || f.Chunk != chunk || value < 0 {
+				return -1
+			}
+			f.Payload[value*vector.ValueBytes+2] ^= 0x40
+			return from
+		}))
+		if (v.Accused != nil) != (value >= 0) || (v.Accused != nil && *v.Accused != newOwner) {
+			t.Errorf("with value %d wrong, the verdict is %+v", value, v)
+		}
+	}
 }
 
 func noisyGradient(seat int) []byte {

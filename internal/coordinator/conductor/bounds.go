@@ -66,15 +66,23 @@ func (s *stage) isResultWithinBounds(now time.Time) bool {
 		}
 		s.reject(now, objectors[0], "it alone found the average too large: check its memory and version")
 	case !s.remeasured:
+		for _, owner := range s.ownersOfLargest(objectors[0]) {
+			s.relieve(s.peers[owner])
+		}
 		s.round.Dispute(objectors[0].index)
 		s.remeasured = true
 	default:
-		chunk := int(objectors[0].progress.Norms.LargestChunk)
 		s.abort(now, fmt.Sprintf("%s finds the average not finite, or over the run's bound on norms, most of all in a slice of %s: "+
 			"one of them is broken or hostile, so consider `swarmweave revoke`", objectors[0].name,
-			guard.NamesOf(s.guarded(), guard.OwnersOf(s.slices, chunk, chunk+1))))
+			guard.NamesOf(s.guarded(), s.ownersOfLargest(objectors[0]))))
 	}
 	return false
+}
+
+// ownersOfLargest own the chunk of the result that a seat has found the largest.
+func (s *stage) ownersOfLargest(objector *seat) []int {
+	chunk := int(objector.progress.Norms.LargestChunk)
+	return guard.OwnersOf(s.slices, chunk, chunk+1)
 }
 
 // enforceBound adds up what the owners saw of one member's vector, and reports whether anyone was dropped for it.

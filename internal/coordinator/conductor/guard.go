@@ -30,7 +30,7 @@ func (s *stage) guarded() []guard.Peer {
 	for i, seat := range s.peers {
 		peers[i] = guard.Peer{
 			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm),
-			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(),
+			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), IsPipelined: s.settings.Pipeline.GetMicrobatches() > 0,
 		}
 		if !seat.guest {
 			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.shift())

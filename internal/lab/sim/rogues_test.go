@@ -4,7 +4,7 @@ import "testing"
 
 func TestSeedsWithALyingOwnerThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for seed, story := range map[uint64]Story{47: Rogues, 310: Rogues, 348: Rogues, 1150: Rogues, 789: Rogues.WithTarget()} {
+	for seed, story := range map[uint64]Story{47: Rogues, 310: Rogues, 348: Rogues, 1150: Rogues, 789: Rogues.WithTarget(), 610015343: Rogues.WithTarget()} {
 		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
