@@ -37,7 +37,7 @@ type roll struct {
 	absent map[identity.ID]bool // of the ledger's newest plan
 	// A ledger that is a copy may well be old, so it waits for them all, however long they take.
 	isCopy bool
-	// A lone one that cannot prove its disk may be an image, or have been left behind. It waits for over half of each stage's voters.
+	// One that cannot prove its disk may be an image, or have been left behind. It waits for over half of each stage's voters.
 	isUnproved bool
 	voters     [][]identity.ID
 	// The organiser's word stands in for those who do not come.
@@ -134,12 +134,12 @@ func (c *Coordinator) openRollCall(ctx context.Context, config ledger.Config) er
 	}
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
 	r.roll.isCopy, r.roll.isVouchedFor, r.lastEpoch = c.ledger.IsCopy(), config.UpToDate, math.MaxUint64
-	if c.ledger.Voters() == 1 {
+	if r.roll.isUnproved = c.ledger.IsStale(); c.ledger.Voters() == 1 {
 		if r.lastEpoch, err = c.ledger.LastEpoch(ctx); err != nil {
 			return err
 		}
 		isJustRestored := r.lastEpoch == c.credence.record.Load().GetPardonedBelow()
-		r.roll.isUnproved = c.ledger.IsStale() || !c.memo.hasConducted && !isJustRestored
+		r.roll.isUnproved = r.roll.isUnproved || !c.memo.hasConducted && !isJustRestored
 	}
 	planned := map[int][]identity.ID{}
 	for id, stage := range plan.StagesByPeer() {
@@ -171,10 +171,10 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 		if over && absent > 0 {
 			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
 		}
-		if over && !c.ledgerIsOld() {
+		if over = over || r.relieved.Load(); over && !c.ledgerIsOld() {
 			c.ledger.Adopt()
 		}
-		if over = over || r.relieved.Load() || c.ledgerIsOld(); over {
+		if over = over || c.ledgerIsOld(); over {
 			close(r.over)
 		}
 		if (over || overdue) && !isClosed(r.overdue) {
@@ -199,7 +199,7 @@ func (r *rollCall) whyWaiting() string {
 		what, whom = "The ledger's files are a copy, or were left behind by one", "all of"
 	}
 	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s the peers of its last plan "+
-		"have called: %d of %d have not. Start them, or start the coordinator on the folder that it last ran on. If it is this one, start it once with "+
+		"have called: %d of %d have not. Start them, or start the coordinator on the folder that it last ran on. If it is this one, start each coordinator once with "+
 		"--up-to-date. If a newer one is gone for good, start it once with --force, which gives up all that this lacks.", what, whom, len(r.roll.absent), r.roll.known)
 }
 

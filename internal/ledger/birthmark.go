@@ -76,7 +76,7 @@ func (f *folder) markAnew() error {
 // IsCopy says whether the ledger's files have been copied since they were last known to be up to date.
 func (l *Ledger) IsCopy() bool { return l.folder.isCopy() }
 
-// IsStale says whether a lone ledger has been off for so long that the run may have gone on elsewhere, until it is adopted.
+// IsStale says whether a ledger has been off for so long that the run may have gone on elsewhere, until it is adopted.
 func (l *Ledger) IsStale() bool { return l.stale.Load() }
 
 // Adopt notes that these files are up to date, so that a copy of them will know itself for one.

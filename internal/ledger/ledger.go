@@ -102,7 +102,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		}
 		return nil, err
 	}
-	if l.Voters() > 1 || (!l.IsCopy() && !l.IsStale()) { // Only its peers can speak for a lone one.
+	if l.IsCopy() && l.Voters() > 1 || !l.IsCopy() && !l.IsStale() { // Other logs speak for a copy, but they may all be stale.
 		l.Adopt()
 	}
 	l.every(running, birthmarkRenewal, l.renewBirthmark)

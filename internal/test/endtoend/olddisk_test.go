@@ -644,6 +644,35 @@ func TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer(t *testing.T) {
 	})
 }
 
+// Two of them may be images, and the third may have been down while those decided more.
+func TestThreeCoordinatorsThatHaveAllBeenOffForLongWaitForMostOfEachStage(t *testing.T) {
+	s := newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = 3 })
+	three := []ledger.Config{s.founder}
+	for i := range 2 {
+		three = append(three, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), Log: s.log})
+	}
+	stop := s.coordinateAll(three)
+	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") == 3 })
+	all := s.add(2)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	all[0].stop()
+	all[1].stop()
+	for _, config := range three {
+		s.age(config)
+	}
+	stop = s.coordinateAll(three)
+	s.start(all[0])
+	s.wantNoSeat(all[0], "has been off for over a minute", 3)
+	stop()
+	for i := range three {
+		three[i].UpToDate = true
+	}
+	s.coordinateAll(three)
+	testkit.Eventually(t, "a seat", func() bool { status, _ := all[0].Status(s.ctx); return status.Joined })
+}
+
 func TestAYoungImageWaitsForMostOfEachStage(t *testing.T) {
 	s, again, witness := secondOutcome(t, 1, 2, true)
 	s.wantNoSeat(s.volunteers[0], "its machine has restarted", 1)
@@ -656,6 +685,16 @@ func TestAYoungImageWaitsForMostOfEachStage(t *testing.T) {
 func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
 	_, again, _ := secondOutcome(t, 1, 1, true)
+	wantOneOutcome(t, again)
+}
+
+func TestThreeYoungImagesWaitForMostOfEachStage(t *testing.T) {
+	testkit.KnownBug(t, "three-trust-a-young-disk", "step 2 has a second outcome")
+	_, again, _ := secondOutcome(t, 3, 2, true)
+	wantOneOutcome(t, again)
+}
+
+func wantOneOutcome(t *testing.T, again *handIn) {
 	select {
 	case <-again.answered:
 		if again.reply.Receipt != nil {
