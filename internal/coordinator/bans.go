@@ -14,15 +14,19 @@ import (
 )
 
 // TradeBans lets the peers remember what a restore or a forced start makes the ledger forget. No ban is ever lifted, so
-// a list that a coordinator has sealed is true whoever brings it, and however old it is.
+// a list that a coordinator has sealed is true whoever brings it, and however old it is. So is the caller's enrolment.
 func (c *Coordinator) TradeBans(ctx context.Context, kept *pb.Bans) (*pb.Bans, error) {
-	if _, err := c.clientOrExport(ctx, identity.Peer, identity.Coordinator); err != nil {
+	who, err := c.clientOrExport(ctx, identity.Peer, identity.Coordinator)
+	if err != nil {
 		return nil, err
 	}
 	if !hmac.Equal(kept.Seal, c.sealOfBans(kept)) {
 		kept = nil
 	}
 	all, err := c.ledger.MergeBans(ctx, kept)
+	if err == nil && who.Serial != 0 {
+		err = c.ledger.Remember(ctx, &pb.Volunteer{Id: who.ID, Name: who.Name, PublicKey: who.PublicKey, Ticket: who.Ticket, Serial: who.Serial})
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

@@ -8,4 +8,6 @@
 
 **In part fixed.** An archive no longer needs that key (`TestANameOrAnInviteMeansOneThing`). [316](../316-who-can-sign-code.md) says what backups would take.
 
+**No fix keeps the documented commands.** `restore` takes only the backup, and `publish` only the folder that it makes. Whoever has the backup can run both. So a fix needs a second secret, which the organiser must keep elsewhere and give to one of them.
+
 **Test.** `TestABackupCannotSignCode`, marked as expected to fail.

@@ -6,7 +6,8 @@
 
 **Cause.** Uses are counted in the ledger alone. Later bans return only with a peer that has kept them.
 
-**No fix was built.** Certificates now name their invite's serial, so a restored ledger could count a use for each unknown key that calls. That would close the gap as the keys return.
-Before any returns, nothing that is left knows of them.
+**In part fixed.** A certificate names its invite. A ledger that does not know a key counts that use again as soon as the key calls, and only once. One that the roster has forgotten for its age counts twice.
 
-**Test.** `TestASpentInviteStaysSpentAfterARestore`, marked as expected to fail.
+**No fix is possible** before it calls. The backup is then just what it would be had nobody used the invite, and in that run the invite must work.
+
+**Tests.** `TestAKeyThatReturnsAfterARestoreSpendsItsInviteAgain` passes. `TestASpentInviteStaysSpentAfterARestore` is expected to fail.

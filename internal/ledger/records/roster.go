@@ -153,11 +153,19 @@ func (b *Book) Revoke(ctx context.Context, id identity.ID) error {
 	return err
 }
 
-// Remember adds a revoked peer to the roster, unless that has it, so that its invite can still be withdrawn.
+// Remember adds a peer that only its certificate tells of to the roster, and counts the use of its invite: a restore may have lost both.
 func (b *Book) Remember(ctx context.Context, volunteer *pb.Volunteer) error {
+	if known, err := b.Enrolment(ctx, volunteer.Id); err != nil || known.Id != 0 {
+		return err
+	}
 	encoded, err := encode(volunteer)
-	if key := volunteerKey(volunteer.Id); err == nil {
-		_, err = b.store.Insist(ctx, []clientv3.Cmp{unwritten(key)}, []clientv3.Op{clientv3.OpPut(key, encoded)}, nil)
+	key := volunteerKey(volunteer.Id)
+	writes := []clientv3.Op{clientv3.OpPut(key, encoded)}
+	if volunteer.Serial != 0 { // an older release's certificate has none
+		writes = append(writes, clientv3.OpPut(usesKey(volunteer.Serial), ""))
+	}
+	if err == nil {
+		_, err = b.store.Insist(ctx, []clientv3.Cmp{unwritten(key)}, writes, nil)
 	}
 	return err
 }

@@ -70,6 +70,49 @@ func TestAPeerThatEnrolledAfterTheBackupIsRevokedByName(t *testing.T) {
 	})
 }
 
+func TestAKeyThatReturnsAfterARestoreSpendsItsInviteAgain(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, backup := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip")
+	s.add(1)
+	s.settle()
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	twice := s.token.Authority.SignTicket(time.Time{}, 2)
+	late := s.add(1, func(c *peer.Config) { c.Invite.Ticket = twice })[0]
+	s.settle()
+	stop()
+	s.founder.Dir += "-restored"
+	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	s.coordinate(s.founder)
+	for bans := 1; bans <= 2; bans++ { // each shows that it has called, and two calls must count once
+		testkit.Eventually(t, "a ban on its disk", func() bool {
+			_, _ = coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: fmt.Sprintf("%016x", bans)}) // it may not serve yet
+			var kept pb.Bans
+			data, _ := os.ReadFile(filepath.Join(late.config.Dir, "bans.bin"))
+			return proto.Unmarshal(data, &kept) == nil && len(kept.Revoked) == bans
+		})
+	}
+	for _, name := range []string{"second", "third"} {
+		next := late.config
+		next.Dir, next.Name = t.TempDir(), name
+		if _, err := peer.Enrol(s.ctx, next); strings.Contains(fmt.Sprint(err), "uses are spent") != (name == "third") {
+			t.Errorf("the %s key gets %v", name, err)
+		}
+	}
+}
+
+func TestABannedMachineCannotReturnWithANewKey(t *testing.T) {
+	testkit.KnownBug(t, "one-invite-makes-many-keys", "it is back")
+	s := newSwarm(t, oneGroup)
+	config := s.peerConfig("banned")
+	config.Dir = t.TempDir()
+	testkit.Must(peer.Enrol(s.ctx, config))
+	testkit.Must(coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "banned"}))
+	config.Dir = t.TempDir()
+	if enrolled, _ := peer.Enrol(s.ctx, config); enrolled != nil {
+		t.Error("it is back")
+	}
+}
+
 func TestASpentInviteStaysSpentAfterARestore(t *testing.T) {
 	testkit.KnownBug(t, "a-restore-gives-an-invite-its-uses-back", "the spent invite enrols another key")
 	s := newRun(t, oneGroup)
