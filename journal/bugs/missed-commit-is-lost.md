@@ -4,7 +4,7 @@
 
 **Found by** the review of `394f3b0`.
 
-**How it shows.** A member dies with its upload done, and is counted. It returns much later, and cannot get that step's bytes. At 5 GB it takes 3 steps. The review's case, of 110 steps of 400 kB, is fixed.
+**How it shows.** A member dies with its upload done, and is counted. It returns much later, and cannot get that step's bytes. That now takes eight later steps with such a death. The review's case, of 110 steps of 400 kB, is fixed, and so is that of 3 steps at 5 GB.
 
 **Cause.** Peers keep a bounded number of results. No whole fix is possible: a trainer without a state needs every later result too, and a member may stay away
 for any time, so no bounded disk can keep the promise. A trainer that sends its state is given a later one instead, and loses nothing,
@@ -30,3 +30,8 @@ That comes if the ledger no longer has the receipt. It also comes after 20 s in 
 A model that wrote neither the code nor the proof has read both, after checkpoints came. The argument above has a gap: the promise is only of the member's last step, which is one result and not all since.
 The conclusion stands for another reason. A member that is dead for good cannot be told from one that is away, each would pin a result for ever, and there is no bound on how many die.
 **So mended, the proof holds.** It justifies some bound, and not today's: keepers that kept only the owed results would serve such a member for much longer. It is now [an assumption](../../docs/promises.md#what-all-of-them-assume), and its test stays.
+
+## The owed results alone
+
+Keepers now keep the newest eight that are owed, whatever their age and size. The marked test has the proof's case, of more deaths than that.
+It costs up to eight vectors beyond the 2 GiB, which a disk that is short of room gives up. The member still needs the ledger to have its receipt, and a keeper that has not restarted.

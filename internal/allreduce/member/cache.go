@@ -23,6 +23,8 @@ const (
 	// A member that was counted, and may lack the result, needs that and all later ones if its trainer has no state.
 	// They are kept for this long, within the same budget. Each is an open file.
 	owedSteps = 1000
+	// So many of the newest that are owed stay whatever their age and size. Not all can, as the dead look like the absent.
+	mostOwed = 8
 )
 
 // A cache is the results of past attempts and steps: the ones held, served and fetched.
@@ -242,7 +244,9 @@ func (a *cache) prune() {
 	if !slices.Contains(a.followed, now) {
 		a.followed = append(a.followed[max(0, len(a.followed)-recentSteps):], now)
 	}
-	maps.DeleteFunc(a.owed, func(_, step uint64) bool { return step+owedSteps < now })
+	owed := slices.Compact(slices.Sorted(maps.Values(a.owed)))
+	owed = owed[max(0, len(owed)-mostOwed):]
+	maps.DeleteFunc(a.owed, func(_, step uint64) bool { return step+owedSteps < now && !slices.Contains(owed, step) })
 	asKeeper := int64(a.stepsToKeep(now))
 	a.remove(func(r *Result) bool {
 		if r.step+1 < now {
@@ -252,7 +256,7 @@ func (a *cache) prune() {
 			return false
 		}
 		if r.OnDisk || r.wasOnDisk {
-			return !a.keeps(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
+			return !slices.Contains(owed, r.step) && !a.keeps(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
 		}
 		return !a.keeps(r.step, recentSteps) || r.step <= a.unsyncedAfter && !r.syncing && !a.isRecent(r.step, recentSteps)
 	})

@@ -82,15 +82,27 @@ func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
 	if isKeptUntil(t, 110, 1<<30, func(m *member.Member) { m.Decide(&pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}}) }) {
 		t.Error("it is kept for a member that has gone on")
 	}
-	if isKeptUntil(t, 110, 100) {
-		t.Error("it is kept beyond the budget")
+	if !isKeptUntil(t, 1100, 100, laterDeaths(7)) {
+		t.Error("it is given up for its age or its size")
+	}
+	if isKeptUntil(t, 110, 100, laterDeaths(8)) {
+		t.Error("more than eight are kept beyond the budget")
+	}
+}
+
+// laterDeaths has one more member lack the result in each of the next steps.
+func laterDeaths(steps uint64) func(*member.Member) {
+	return func(m *member.Member) {
+		for i := range steps {
+			m.Decide(&pb.Receipt{Step: 2 + i, Members: []*pb.Receipt_Member{{Id: 100 + i, Unconfirmed: true}}})
+		}
 	}
 }
 
 func TestAResultIsKeptHoweverLongItsMemberIsAway(t *testing.T) {
 	testkit.KnownBug(t, "missed-commit-is-lost", "can never get its bytes")
-	if !isKeptUntil(t, 1100, 1<<30) {
-		t.Error("a member that comes back after 1,100 steps can never get its bytes")
+	if !isKeptUntil(t, 1100, 1<<30, laterDeaths(8)) {
+		t.Error("a member that comes back after 1,100 steps and eight more deaths can never get its bytes")
 	}
 }
 
