@@ -98,3 +98,14 @@ func TestARestingVolunteerSaysSo(t *testing.T) {
 	eventuallyPrints(t, dir, "outside this machine's hours", "status", "--dir=ada")
 	eventuallyServes(t, "http://"+metrics+"/healthz", "alive")
 }
+
+func TestAVolunteerWhoseCapIsSpentRestsUntilItsNewBillingDay(t *testing.T) {
+	t.Parallel()
+	today, folder := time.Now().UTC().Truncate(24*time.Hour), testkit.Must(os.MkdirTemp("", "cap-"))
+	t.Cleanup(func() { os.RemoveAll(folder) })
+	spent := fmt.Sprintf(`{"used_bytes": 1000000000, "ends": %q}`, today.AddDate(0, 0, 20).Format(time.RFC3339))
+	testkit.Check(t, os.WriteFile(folder+"/traffic.json", []byte(spent), 0o600))
+	day := today.AddDate(0, 0, 3)
+	dir, _ := startVolunteer(t, []string{"TZ=UTC"}, "--dir="+folder, "--monthly-gb=1", fmt.Sprint("--billing-day=", day.Day()), "true")
+	eventuallyPrints(t, dir, "--monthly-gb; back "+day.Format("Mon 2 Jan"), "status", "--dir="+folder)
+}

@@ -151,6 +151,24 @@ func TestAForcedOldDiskLosesNoReceipt(t *testing.T) {
 	wantSixSteps(t, 3, forgetful, laggards[0])
 }
 
+func TestALoneLogThatDropsItsLastWritesLosesNoReceipt(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-lone-log-loses-its-end", "confirmed receipts are gone")
+	lone, _, term := lead(newRun(t, 1))
+	commit(t, term, 0, 3)
+	lone.kill()
+	before := lone.copyFiles()
+	open(lone)
+	_, _, term = lead([]*node{lone})
+	commit(t, term, 3, 6)
+	lone.kill()
+	log := filepath.Join("ledger", "member")
+	testkit.Check(t, os.RemoveAll(filepath.Join(lone.config.Dir, log)))
+	testkit.Check(t, os.Rename(filepath.Join(before, log), filepath.Join(lone.config.Dir, log)))
+	open(lone)
+	wantSixSteps(t, 3, lone)
+}
+
 // Had the first two confirmed anything, the founder's first disk and the third would be a majority without it.
 func TestAFoundersOldDiskLosesNoReceipt(t *testing.T) {
 	t.Parallel()

@@ -52,3 +52,14 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestNoAcceptanceIsOfferedWhileItWouldBeRefused(t *testing.T) {
+	for _, isCounting := range []bool{true, false} {
+		record, now := observe.New(&pb.Settings{Stages: 1}), time.Unix(1e9, 0)
+		loss := &pb.ArchiveGlance_Loss{At: &pb.Position{Step: 2}, AcceptableStep: 4, Counting: isCounting}
+		record.See(now, &pb.Glance{AgeMs: 1, Archive: &pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{loss}}, Stages: []*pb.Glance_Stage{{Step: 5}}})
+		if text := record.Overview(now, nil).Losses[0].Text; strings.Contains(text, "--accept") == isCounting {
+			t.Errorf("while it counts (%v), it says: %s", isCounting, text)
+		}
+	}
+}

@@ -10,4 +10,6 @@ Without a reboot, the coordinator's notes in memory show the loss. After one, it
 **No fix is possible** for the rest. In one run the coordinator dies just before it writes a receipt. In another it writes it, tells one member, and loses the write. If that member stays away, every other disk and message is the same in both.
 To wait for every member would stop the first run whenever a volunteer has left for good.
 
-**Test.** `TestAYoungImageWaitsForMostOfEachStage` passes. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail. Both put a whole earlier disk back.
+A second file on the same disk is no witness either, as a disk that drops synced writes drops that one's too.
+
+**Test.** `TestAYoungImageWaitsForMostOfEachStage` passes. `TestALoneLogThatDropsItsLastWritesLosesNoReceipt` is expected to fail.

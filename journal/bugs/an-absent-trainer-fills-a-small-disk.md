@@ -6,6 +6,7 @@
 
 **How it shows.** They are its only way back, so a full disk keeps them, and steps abort.
 
-**Not tried yet.** Pass them to a disk with room. To delete them would turn a stall into a loss.
+**No fix is possible** once no member has room. A step commits while any has (`TestAPeerWithAFullDiskStaysAMember`), so there is no disk to pass them to. The trainer is promised 64 steps, and no smaller disk holds those.
+To delete them [was tried](results-fill-a-small-disk-without-a-state.md), and turns a stall into a loss. By reading, the stall ends once the trainer has been in no receipt for 96 steps, aborted ones included.
 
 **Test.** `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` is expected to fail.

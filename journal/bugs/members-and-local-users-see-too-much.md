@@ -6,6 +6,6 @@
 
 **How it shows.** A member reads others' addresses and gradients, and can have a coordinator dial 32 addresses a minute. The page has no password. A flood keeps out newcomers that share its address.
 
-**Not tried yet.** Give the page a secret. An owner must read the parts that it averages.
+**Why it stays.** Members dial each other, and an owner must read the parts that it averages. A secret for the page would break the documented address, and the metrics and health checks on its port, so none was built. `--page off` closes it.
 
-**Test.** None.
+**Test.** `TestThePageIsOnlyForWhoeverCanReadTheRunsFolder` is expected to fail. The rest has none.

@@ -8,6 +8,9 @@
 
 **Cause**, by reading. The archive stops counting on a file as soon as a read fails, and counts it as damaged only after a second read. A report could fall between the two.
 
-**Fix.** While a file is read again, for 3 s at most, reports keep the step to export that they had. The test is unchanged. The race was not reproduced on purpose.
+**Fix.** While a file is read again, for 3 s at most, reports keep the step to export that they had. The test is unchanged.
+
+**Test.** `TestTheStepToExportIsNotLostBeforeItsDamageIsKnown` holds the archive between the two reads.
+Another test had failed once, as `status` named `rollback --accept` while that was still refused. `TestNoAcceptanceIsOfferedWhileItWouldBeRefused` holds that moment. Each shows its symptom without its fix.
 
 **Cost.** `status` shows the loss of that step up to 3 s later.

@@ -59,6 +59,12 @@ func TestTheWindowOnlyReadsThePage(t *testing.T) {
 	}
 }
 
+func TestThePageIsOnlyForWhoeverCanReadTheRunsFolder(t *testing.T) {
+	testkit.KnownBug(t, "members-and-local-users-see-too-much", "gave 200 OK")
+	url, _ := serve(t, staged.New(1, 2))
+	want(t, "GET", url+"/api/overview", "", http.StatusUnauthorized, "")
+}
+
 func TestHealthAndMetrics(t *testing.T) {
 	run := staged.New(2, 4)
 	url, stopCoordinator := serve(t, run)
