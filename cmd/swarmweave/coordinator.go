@@ -73,7 +73,7 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 }
 
 func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
-	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, MemoryDir: coordinator.MemoryDir, Log: log}
+	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, UpToDate: c.UpToDate, MemoryDir: coordinator.MemoryDir, Log: log}
 	config.RelayRate = float64(c.RelayMbit) * 1e6 / 8
 	unlock, err := ledger.LockFolder(config)
 	if err != nil {
