@@ -40,15 +40,23 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 		return v, err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // One that has just started first waits 10 s for its peers.
-	defer cancel()
-	client := pb.NewCoordinatorClient(conn)
+	return judgeWith(ctx, pb.NewCoordinatorClient(conn), seen, model)
+}
+
+// judgeWith times each answer, and not all together, as their number grows with the stages.
+func judgeWith(ctx context.Context, client pb.CoordinatorClient, seen []*pb.Testimony, model []*pb.Snapshot) (v exporter.Verdict, _ error) {
+	const patience = 2 * callTimeout // One that has just started first waits 10 s for its peers.
+	outcome := func(request *pb.OutcomeRequest) (*pb.Receipt, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return client.Outcome(ctx, request)
+	}
 	read := func(stage uint32, step uint64) (*pb.Receipt, error) {
-		receipt, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
+		receipt, err := outcome(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
 		return receipt, asHistoryError(err)
 	}
 	for _, s := range model {
-		last, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: s.Stage, Exact: true, Last: true, Testimonies: seen})
+		last, err := outcome(&pb.OutcomeRequest{Stage: s.Stage, Exact: true, Last: true, Testimonies: seen})
 		if err != nil && status.Code(err) != codes.NotFound { // or else the stage has decided no step
 			return v, err
 		}
@@ -57,6 +65,8 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 		}
 		v.Last, v.Traces = append(v.Last, last), append(v.Traces, err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	reply, err := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{FromStep: math.MaxInt64})
 	v.IsLive, v.Disputes = reply.GetRunIsLive(), reply.GetDisputes()
 	return v, err
