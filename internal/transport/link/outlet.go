@@ -40,15 +40,14 @@ func (o Outlet) Tunnel(ctx context.Context, address string) (net.Conn, error) {
 	return o.Dial(ctx, "tcp", address)
 }
 
-// dialer keeps a low limit's receive buffers small, as each fills at the line's full speed before a byte is paid for.
-// Under a higher limit the system sizes them, by what is read.
+// dialer keeps receive buffers small under a limit, as each fills at the line's full speed before a byte is paid for.
 func (o Outlet) dialer() *net.Dialer {
-	const roundTripS, usualBytes = 0.125, 64 << 10
+	const roundTripS, mostBytes = 0.125, 4 << 20 // some systems refuse more
 	dialer := dialerAt(o.Source)
-	if processDown == nil || processDown.Limit()*roundTripS > usualBytes {
+	if processDown == nil {
 		return dialer
 	}
-	bytes := int(processDown.Limit() * roundTripS)
+	bytes := int(min(processDown.Limit()*roundTripS, mostBytes))
 	dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(fd uintptr) { sizeReceiveBuffer(syscall.SetsockoptInt, fd, max(1, bytes)) })
 	}
