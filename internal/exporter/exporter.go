@@ -65,7 +65,7 @@ func (e *Exporter) Report() *pb.Exports {
 // Only the first export waits for that.
 func (e *Exporter) AwaitScript(awaits bool) { e.awaitsScript.Store(awaits) }
 
-// Run goes on until ctx ends. newestStep is that of the archive's newest model, or 0.
+// Run goes on until ctx ends. newestStep changes with the archive's newest model, and is 0 without one.
 func (e *Exporter) Run(ctx context.Context, newestStep func() uint64) {
 	var both sync.WaitGroup
 	both.Go(func() {
@@ -136,10 +136,8 @@ func (e *Exporter) lastFolder() any {
 }
 
 // Export writes the model if that is due, and removes the exports that it replaces.
-func (e *Exporter) Export(ctx context.Context, now time.Time, newestStep uint64) (err error) {
-	if newestStep > 0 {
-		err = e.advance(ctx, now, newestStep)
-	}
+func (e *Exporter) Export(ctx context.Context, now time.Time, newestStep uint64) error {
+	err := e.advance(ctx, now, newestStep)
 	return cmp.Or(e.withList(func(all *list) error {
 		e.watchDelivery(all, now)
 		e.exportTrouble = cmp.Or(err, e.thin(all))
@@ -157,6 +155,9 @@ func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64
 	if err != nil {
 		return err
 	}
+	if e.seenStep = newestStep; newestStep == 0 {
+		return nil
+	}
 	if last == nil && e.awaitsScript.Load() {
 		if e.awaitedSince = cmp.Or(e.awaitedSince, now); now.Sub(e.awaitedSince) > scriptTakes {
 			return errors.New("the first export waits for the archive's script, which has not got to work: mend it, or start the archive without it")
@@ -164,7 +165,7 @@ func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64
 		return nil
 	}
 	// A model that was given up is not left as the last to be published, and a clock that was wrong is not waited for.
-	if e.seenStep = newestStep; !last.stands() || newestStep != e.doneStep && now.Sub(last.At).Abs() >= e.Every {
+	if !last.stands() || newestStep != e.doneStep && now.Sub(last.At).Abs() >= e.Every {
 		if err := e.export(ctx, now, last); err != nil {
 			return err
 		}

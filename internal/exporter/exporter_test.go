@@ -244,3 +244,19 @@ func TestAnExportThatIsDamagedWhileItWaitsIsWrittenAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestARewindThatLeavesNoModelEndsThePublishing(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(32)
+	var isEnded bool
+	a.Publish = func(ctx context.Context, _ string) error {
+		a.last.Rollbacks = []*pb.Rollback{{AtStep: 40}}
+		testkit.Check(t, a.Export(t.Context(), a.now, 0))
+		isEnded = ctx.Err() != nil
+		return ctx.Err()
+	}
+	testkit.Check(t, a.Export(t.Context(), a.now, 32))
+	if testkit.Check(t, a.Deliver(t.Context(), a.now)); !isEnded {
+		t.Error("the command goes on")
+	}
+}
