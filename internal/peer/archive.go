@@ -195,6 +195,9 @@ func (a *archivist) heed(order *pb.Order) {
 	for _, advice := range order.ArchiveAdvice {
 		a.noteAddresses(advice.Peers)
 	}
+	for _, h := range a.stages { // which may be other archives. One that it cannot dial is never asked.
+		a.noteAddresses(h.shelf.Holders())
+	}
 	a.announce()
 }
 
@@ -237,12 +240,12 @@ func (a *archivist) keep(ctx context.Context) {
 	}
 }
 
-// newestModel is the step that a scheduled export would be of, or 0.
+// newestModel changes whenever a scheduled export might, and is 0 while there can be none.
 func (a *archivist) newestModel() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.config.Exporter.AwaitScript(a.config.Script != nil && !a.scriptCame)
-	return max(*cmp.Or(a.disk.exportStep, new(uint64)), a.copies.NewestStep())
+	return max(*cmp.Or(a.disk.exportStep, new(uint64)), a.copies.Progress())
 }
 
 // awaitChange waits for a moment at most, and reports whether ctx is still live.

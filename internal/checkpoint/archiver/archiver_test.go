@@ -411,3 +411,18 @@ func TestARunWithoutAStateIsNotCopied(t *testing.T) {
 		t.Error("it does not fetch those that apply to the weights which every trainer makes")
 	}
 }
+
+func TestStagesThatAreApartStillMakeProgressUnlessTheyAreAPipeline(t *testing.T) {
+	for _, isPipeline := range []bool{false, true} {
+		r := newRig(t, 2)
+		for _, advice := range r.advice {
+			advice.Pipelined = isPipeline
+		}
+		r.name(16, true)
+		before := r.Progress()
+		r.name(64, true, 0)
+		if r.name(128, true, 1); before == 0 || (r.Progress() == before) != isPipeline {
+			t.Errorf("in a pipeline (%v), it goes from %d to %d", isPipeline, before, r.Progress())
+		}
+	}
+}

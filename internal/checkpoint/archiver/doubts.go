@@ -37,5 +37,18 @@ func (a *Archive) isInDoubt(m *model) bool {
 	})
 }
 
-// NewestStep is that of the newest whole model, be it in doubt or not, or 0.
-func (a *Archive) NewestStep() uint64 { return lastWhole(a.models(a.advised()), math.MaxUint64, false) }
+// Progress is the step of the newest whole model, be it in doubt or not, or 0. Stages that are no pipeline need no step in
+// common, and so theirs are added up.
+func (a *Archive) Progress() (steps uint64) {
+	stages := a.advised()
+	if len(stages) < 2 || stages[0].advice.Pipelined {
+		return lastWhole(a.models(stages), math.MaxUint64, false)
+	}
+	for i := range stages {
+		newest := lastWhole(a.models(stages[i:i+1]), math.MaxUint64, false)
+		if steps += newest; newest == 0 {
+			return 0
+		}
+	}
+	return steps
+}

@@ -74,3 +74,19 @@ func TestAnArchiveTakesALostRecordFromTheLedger(t *testing.T) {
 	testkit.Eventually(t, "the lost record", func() bool { return len(records(1)) > 0 })
 	s.awaitArchived(archive, "checkpoints", 1)
 }
+
+func TestAnArchiveCopiesFromAnotherWhenNoVolunteerIsLeft(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	first, all := s.addArchive(), s.add(2)
+	s.settle()
+	s.train(past{{}}, 1, all)
+	s.awaitArchived(first, "checkpoints", 1)
+	testkit.Eventually(t, "the checkpoint's record", func() bool {
+		return len(testkit.Must(filepath.Glob(filepath.Join(first.config.Dir, "checkpoint-records", "step-1-*")))) > 0
+	})
+	s.stopAll(all)
+	second := &volunteer{config: s.peerConfig("archive")}
+	second.config.Authority, second.config.Dir = s.token.Authority, first.config.Dir+"-second"
+	s.start(second)
+	s.awaitArchived(second, "checkpoints", 1)
+}
