@@ -5,8 +5,8 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | | State | Journal | Marked test |
 | --- | --- | --- | --- |
 | K1 | partly fixed | [A lone coordinator on an old disk decided committed steps again](../bugs/lone-old-disk-carries-on.md) | `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` |
-| K2 | open | [A lone coordinator cannot tell that its log has lost its end](../bugs/a-lone-log-loses-its-end.md) | no test |
-| K3 | open | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestTwoOldImagesWaitForAnOriginal` |
+| K2 | open | [A lone coordinator cannot tell that its log has lost its end](../bugs/a-lone-log-loses-its-end.md) | `TestALoneLogThatDropsItsLastWritesLosesNoReceipt` |
+| K3 | partly fixed | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestTwoOldImagesWaitForAnOriginal` |
 | K4 | fixed | [The first coordinator's old disk is believed while it is alone](../bugs/a-founders-old-disk-is-a-second-bad-one.md) |  |
 | K5 | partly fixed | [The organiser's word for an old disk loses receipts](../bugs/a-forced-old-disk-loses-receipts.md); [A `--force` that was left in a variable held at every start](../bugs/force-holds-at-every-start.md) | `TestAForcedOldDiskLosesNoReceipt` |
 | K6 | partly fixed | [A step can be committed to one disk](../bugs/three-disks-can-be-one.md) | `TestNoStepCommitsToFewerThanThreeDisks` |
@@ -56,7 +56,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K50 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `test_a_wild_vector_is_kept_out_of_a_plain_average` |
 | K51 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestHalfOfTheVotersCannotCommitAResultThatIsNotFinite` |
 | K52 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestTwoNeighboursFrameNobody` |
-| K53 | open | [One invite makes many keys](../bugs/one-invite-makes-many-keys.md) | no test |
+| K53 | open | [One invite makes many keys](../bugs/one-invite-makes-many-keys.md) | `TestABannedMachineCannotReturnWithANewKey` |
 | K54 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K55 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
 | K56 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
@@ -66,11 +66,11 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K60 | partly fixed | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestOneOfTwoMembersCannotAbortEveryStep` |
 | K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestAPeerThatClaimsGreatSpeedSwallowsNothing` |
 | K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestALiarBesideOneReplicaStopsNoCheckpoints` |
-| K63 | open | [A restore gives an invite its uses back, and forgets bans for a while](../bugs/a-restore-gives-an-invite-its-uses-back.md) | `TestASpentInviteStaysSpentAfterARestore` |
+| K63 | partly fixed | [A restore gives an invite its uses back, and forgets bans for a while](../bugs/a-restore-gives-an-invite-its-uses-back.md) | `TestASpentInviteStaysSpentAfterARestore` |
 | K64 | partly fixed | [A backup can sign code for every volunteer](../bugs/a-backup-can-sign-code.md) | `TestABackupCannotSignCode` |
 | K65 | fixed | [Invites and tokens showed in `ps` for the whole run](../bugs/invites-and-tokens-show-in-ps.md) |  |
 | K66 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | no test |
-| K67 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | no test |
+| K67 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | `TestThePageIsOnlyForWhoeverCanReadTheRunsFolder` |
 | K68 | open | [While one of three coordinators is away, a second that restarts waits](../bugs/two-of-three-wait-after-a-restart.md) | `TestTwoOfThreeGoOnAfterOneOfThemRestarts` |
 | K69 | open | [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](../bugs/a-lone-coordinator-waits-for-the-organiser.md) | `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` |
 | K70 | open | [A stage whose last steps are lost with all their holders waits for the organiser](../bugs/a-wiped-stage-waits-for-the-organiser.md) | `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` |
@@ -106,7 +106,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K100 | open | [A joiner fetches no result until it has a seat](../bugs/a-joiner-fetches-nothing-without-a-seat.md) | `TestAJoinerGetsAMissedResultBeforeItHasASeat` |
 | K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` |
 | K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
-| K103 | open | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
+| K103 | partly fixed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
 | K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | no test |
 | K105 | partly fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | no test |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
@@ -116,7 +116,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K110 | fixed | [A write to the ledger gave up after 7 s, however long its caller allowed](../bugs/a-slow-disk-fails-a-patient-write.md) |  |
 | K111 | fixed | [`retire` failed though it had worked, and then said that there was no such coordinator](../bugs/a-slow-retirement-is-called-a-failure.md) |  |
 | K112 | fixed | [A sender of wild activations was now and then not suspended](../bugs/a-wild-sender-that-works-alone.md) |  |
-| K113 | open | [Two tests failed once each](../bugs/status-lags-behind-damage.md), and that was never reproduced. | no test |
+| K113 | fixed | [Two tests failed once each](../bugs/status-lags-behind-damage.md) | |
 | K114 | fixed | [A planted break of the sketches' check is not caught](../bugs/a-planted-sketch-is-not-caught.md) |  |
 
 ## Other open bugs
@@ -125,6 +125,7 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
+| [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A late save passes for a lone member's second computation](../bugs/a-late-save-passes-for-a-second-computation.md) | `TestASaveThatWasPutOffIsNoSecondComputation` |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
