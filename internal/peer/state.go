@@ -165,6 +165,9 @@ func (c *call) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
 
 // save keeps the trainer's state, and replies once it is on disk.
 func (c *call) save() error {
+	c.mu.Lock()
+	computation := c.held.Saving(c.State.Step)
+	c.mu.Unlock()
 	input, sizeBytes, err := c.openState()
 	if err != nil {
 		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err)
@@ -199,7 +202,7 @@ func (c *call) save() error {
 		return nil
 	}
 	c.held.conclude(func(time.Time) {
-		c.held.AddSaved(c.held.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), file.Sketch)
+		c.held.AddSaved(computation, c.held.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), file.Sketch)
 	})
 	return err
 }

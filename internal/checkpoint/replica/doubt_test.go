@@ -103,9 +103,10 @@ func TestACheckerReplaysThoughNobodyHasHeardItsVerdict(t *testing.T) {
 func TestASaveThatWasPutOffIsNotKeptOnceItsStateIsGivenUp(t *testing.T) {
 	r := afterACheckpoint(t)
 	r.train(21)
+	begun := r.Saving(21)
 	r.advice.DisagreedIn = 5
 	r.want("load 16")
-	r.AddSaved(r.disk.Hold(filled(21, 666, stateBytes)), nil)
+	r.AddSaved(begun, r.disk.Hold(filled(21, 666, stateBytes)), nil)
 	r.wantStates(16)
 }
 

@@ -248,21 +248,19 @@ func (r *Replica) Loaded(leg Leg) {
 	reached = max(reached, j.resumeAt)
 	before := r.lineage
 	r.lineage = lineage{
+		number: before.number + 1, soundFrom: before.soundFrom,
 		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
 		loadedIn: r.goal().Step, sketches: map[uint64]*pb.Sketch{}, isUnshown: leg.why == wrong,
 	}
 	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
-	if d := &r.duty; leg.why == wrong && d.lastAsked > 0 && d.lastAskedAt.IsZero() && r.shelf.Saved(d.stage, d.lastAsked) == nil {
-		d.putOff = d.lastAsked
+	if leg.why == wrong || leg.why == drifted {
+		r.lineage.soundFrom = r.lineage.number
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step, leg.File)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
-		for i := range r.duty.savings { // a quick replay may come by their steps before they are brought
-			r.duty.savings[i].isWrong = true
-		}
 	}
 	if leg.why != none && leg.why != again || r.duty.isStranded && leg.File != nil && isSound(leg.File.Named) {
 		r.duty.owed, r.duty.isStranded = errand{}, false

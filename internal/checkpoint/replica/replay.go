@@ -144,7 +144,7 @@ func (r *Replica) errand(now time.Time) errand {
 // hasPassed reports whether only a replay gives the computation that an appointment wants.
 func (r *Replica) hasPassed(now time.Time, a *pb.Appointment, step uint64) bool {
 	want := r.wanted(now)
-	return want.step > 0 && (want.isSecond && now.After(r.duty.repeatsUntil) && step >= a.Step || a.Needed && step > a.Step)
+	return want.step > 0 && (want.isSecond && step >= a.Step || a.Needed && step > a.Step)
 }
 
 // cannotReplay holds until the next attempt.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -144,7 +145,7 @@ func TestASaveOfAStateThatWasGivenUpIsNotKept(t *testing.T) {
 	for r.at.Step == 20 {
 		testkit.Must(r.step())
 	}
-	r.AddSaved(r.disk.Hold(filled(20, 666, stateBytes)), nil)
+	r.AddSaved(r.Saving(20), r.disk.Hold(filled(20, 666, stateBytes)), nil)
 	r.wantStates(16)
 }
 
@@ -256,7 +257,7 @@ func TestASaveBeyondALostResultWaitsForTheOrganiserUnlessNobodyElseCouldCheckIt(
 			r.ledger[18].Members = []*pb.Receipt_Member{{Id: me}, {Id: giver}}
 			c.change(r.ledger[18])
 			r.lose(18)
-			r.AddSaved(r.disk.Hold(filled(18, 666, stateBytes)), nil)
+			r.AddSaved(r.Saving(18), r.disk.Hold(filled(18, 666, stateBytes)), nil)
 			if err := r.tryToCatchUp(); errors.Is(err, shelf.ErrStuck) != c.waits || (r.at == nil) != c.waits {
 				t.Fatalf("it comes to %v (%v)", r.at, err)
 			}
@@ -267,22 +268,33 @@ func TestASaveBeyondALostResultWaitsForTheOrganiserUnlessNobodyElseCouldCheckIt(
 }
 
 func TestALateSaveOfTheFirstComputationDoesNotPassForTheSecond(t *testing.T) {
-	r := afterACheckpoint(t)
-	r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 22}
-	r.skipsSaves = true
-	r.train(22)
-	r.Told(r.now, r.disk.Receipt(22)) // as after a reload, it is asked again before it has brought the first
-	r.save()
-	r.advice.Appointment.Twice = true
-	r.wait(time.Second)
-	r.catchUp()
-	r.save()
-	if r.wait(time.Second); r.standing().Verdict != nil {
-		t.Fatal("two files of one computation make a verdict")
-	}
-	r.save()
-	if r.wait(time.Second); !r.standing().Verdict.GetAgrees() {
-		t.Errorf("after the second computation the verdict is %v", r.standing().Verdict)
+	for _, wasAsked := range []bool{true, false} {
+		r := afterACheckpoint(t)
+		r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 22}
+		r.skipsSaves = true
+		if r.train(22); wasAsked {
+			r.Told(r.now, r.disk.Receipt(22)) // as after a reload, it is asked again before it has brought the first
+		}
+		first := r.Saving(22)
+		r.save()
+		r.advice.Appointment.Twice = true
+		r.wait(time.Second)
+		for hasLeft := false; !hasLeft || r.at.Step < 22; hasLeft = hasLeft || r.at.Step < 22 {
+			testkit.Must(r.step())
+		}
+		second := r.Saving(22)
+		r.catchUp()
+		lands := func(of replica.Computation) *pb.Verdict {
+			r.AddSaved(of, r.disk.Hold(filled(22, r.weights, stateBytes)), sketchOf(r.weights))
+			r.wait(time.Second)
+			return r.standing().Verdict
+		}
+		if lands(first) != nil {
+			t.Fatal("two files of one computation make a verdict")
+		}
+		if verdict := lands(second); !verdict.GetAgrees() {
+			t.Errorf("after the second computation the verdict is %v", verdict)
+		}
 	}
 }
 
@@ -300,7 +312,7 @@ func TestARestartDoesNotLaunderASaveThatTheNextStepSpeaksAgainst(t *testing.T) {
 			r.commit(23)
 			r.name(16)
 			c.change(r.ledger[22])
-			r.AddSaved(r.disk.Hold(filled(21, 666, stateBytes)), sketchOf(666))
+			r.AddSaved(r.Saving(21), r.disk.Hold(filled(21, 666, stateBytes)), sketchOf(666))
 			r.want(c.did)
 		})
 	}

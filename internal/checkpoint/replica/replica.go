@@ -53,6 +53,8 @@ type Replica struct {
 
 // A lineage is what is known of the trainer's state since it last loaded one.
 type lineage struct {
+	// Those before soundFrom were given up for an error or for their rounding.
+	number, soundFrom Computation
 	// loaded is the file that it came from, which stays until the trainer speaks again.
 	loaded   *shelf.Item
 	loadedAt uint64

@@ -14,17 +14,14 @@ import (
 // A duty is the replica's part in its stage's checkpoints.
 type duty struct {
 	stage uint32
-	// asked is the last appointed save that the trainer was asked for, and askedAt when.
+	// asked is the last appointed save that the trainer was asked for: when, and of which computation.
 	asked   request
 	askedAt time.Time
+	askedOf Computation
 	// lastAsked is the last step of which it was asked for any save.
 	lastAsked   uint64
 	lastAskedAt time.Time
 	savings     []saving
-	// putOff is the step of a save that was allowed to wait, and may have begun before its state was given up as wrong.
-	putOff uint64
-	// Until then it may yet bring a save twice, which must not pass for a second computation.
-	repeatsUntil time.Time
 	// second is its second computation of the appointed step, which is on no shelf.
 	second    *shelf.Item
 	comparing *Comparison
@@ -85,7 +82,7 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
 	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {
 		r.ask(now, step)
-		if d.asked, d.askedAt = want, now; want.isSecond && !r.isArchive {
+		if d.asked, d.askedAt, d.askedOf = want, now, r.lineage.number; want.isSecond && !r.isArchive {
 			r.owe(back, step, math.MaxUint64)
 		}
 		return true, false
@@ -124,9 +121,7 @@ func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
 		if d.lastAsked == step && now.Sub(d.lastAskedAt) < r.patience() {
 			return false // it is under way
 		}
-		if d.asked, d.askedAt = (request{step: step}), now; d.lastAsked == step { // one that may wait is perhaps under way
-			d.repeatsUntil = now.Add(r.patience() / 8)
-		}
+		d.asked, d.askedAt = request{step: step}, now
 	case !r.shelf.Advice().SavesEachStep, d.lastAsked == step, r.shelf.Saved(d.stage, step) != nil, r.isUnchanged(step):
 		return false
 	}
@@ -138,7 +133,6 @@ func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
 type saving struct {
 	step    uint64
 	askedAt time.Time
-	isWrong bool // it is of a state that has since been given up as wrong
 }
 
 func (r *Replica) ask(now time.Time, step uint64) {
@@ -147,16 +141,13 @@ func (r *Replica) ask(now time.Time, step uint64) {
 	d.lastAsked, d.lastAskedAt, d.savings = step, now, append(d.savings, saving{step: step, askedAt: now})
 }
 
-// brought notes a save, and reports whether it is the last of its step that was asked for. No file says of which computation it is.
-func (d *duty) brought(step uint64) (isLast, isWrong bool) {
+// brought notes a save, and reports whether it is the last of its step that was asked for.
+func (d *duty) brought(step uint64) bool {
 	isOfStep := func(s saving) bool { return s.step == step }
 	if i := slices.IndexFunc(d.savings, isOfStep); i >= 0 {
-		isWrong = d.savings[i].isWrong
 		d.savings = slices.Delete(d.savings, i, i+1)
-	} else if step > 0 && step == d.putOff {
-		isWrong, d.putOff = true, 0
 	}
-	return !slices.ContainsFunc(d.savings, isOfStep), isWrong
+	return !slices.ContainsFunc(d.savings, isOfStep)
 }
 
 // isUnchanged reports whether a step is known to have left the state as it was. Its save would only push a useful one out.
@@ -165,26 +156,39 @@ func (r *Replica) isUnchanged(step uint64) bool {
 	return receipt != nil && !receipt.ChangesState()
 }
 
+// A Computation is all that a trainer does between two loads of a state. They are numbered in order.
+type Computation int
+
+// Saving returns the computation whose state of a step the trainer begins to bring now. Its file may take long to land.
+// A trainer finishes any saving before it loads a state, so a save that begins after its next request is of the new one.
+func (r *Replica) Saving(step uint64) Computation {
+	l := &r.lineage
+	if l.loaded != nil || l.toldUpTo < step && step <= l.gaveUpAt {
+		return l.number - 1
+	}
+	return l.number
+}
+
 // AddSaved takes a state that the trainer has just saved, from the shelf's Hold.
-func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
+func (r *Replica) AddSaved(of Computation, item *shelf.Item, sketch *pb.Sketch) {
 	r.Use()
 	d, l := &r.duty, &r.lineage
 	isOfStage := item.Stage == d.stage
-	var isLast, isWrong bool
-	if isOfStage {
-		isLast, isWrong = d.brought(item.Step)
-	}
+	isLast := isOfStage && d.brought(item.Step)
 	switch first := r.shelf.Saved(item.Stage, item.Step); {
-	case isWrong, isOfStage && l.toldUpTo < item.Step && item.Step <= l.gaveUpAt && !r.journey.isAgain: // of the state that it has given up
+	case of < l.soundFrom && item.Step > 0:
 		r.shelf.Drop(item)
-	case isOfStage && item.Step == r.editions.savedFor && item.Step > 0 && r.isRepeating(item.Step) && r.editions.repeated == nil:
+	case isOfStage && of == l.number && item.Step == r.editions.savedFor && item.Step > 0 && r.isRepeating(item.Step) && r.editions.repeated == nil:
 		r.editions.repeated = item
 	case first == nil || item.Step == 0:
 		r.shelf.Add(item, &pb.Save{Snapshot: item.Snapshot, Sketch: sketch})
 		if isOfStage && sketch != nil {
 			l.sketches[item.Step] = sketch
 		}
-	case isLast && d.asked == request{item.Step, true} && d.second == nil:
+		if isOfStage && d.asked == (request{item.Step, true}) { // the first has gone, so this one is the first now
+			d.asked = request{}
+		}
+	case isLast && of == d.askedOf && d.asked == request{item.Step, true} && d.second == nil:
 		if d.second = item; checkpoint.Same(first.Snapshot, item.Snapshot) && d.owed.why == back {
 			d.owed = errand{}
 		}

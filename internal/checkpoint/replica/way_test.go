@@ -277,7 +277,7 @@ func TestALateFetchDoesNotReplaceTheFirstWeights(t *testing.T) {
 	r.advice.Custodian = true
 	first, _, _, _ := filled(0, 8, stateBytes)
 	r.first = &pb.FirstWeightsReply{First: &pb.FirstWeights{Snapshot: first, Fixed: true}}
-	r.AddSaved(r.disk.Hold(filled(0, 8, stateBytes)), nil)
+	r.AddSaved(r.Saving(0), r.disk.Hold(filled(0, 8, stateBytes)), nil)
 	r.nameAs(0, 7)
 	r.wait(3 * time.Second)
 	for r.at == nil {

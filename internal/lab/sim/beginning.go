@@ -63,7 +63,7 @@ func (t *trainer) initialise(leg replica.Leg) {
 			t.shelf.Drop(saved)
 			return
 		}
-		t.replica.AddSaved(saved, t.sketch(made))
+		t.replica.AddSaved(t.replica.Saving(0), saved, t.sketch(made))
 		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.story == Beginning && w.climate == stormy && w.chance(0.5) {
 			w.after(w.upTo(pick(w.dice, time.Millisecond, time.Second)), func() {
 				w.strikeOne(p.machine, fault{"@, which has made first weights, fails", kind}, w.upTo(w.calmAt))

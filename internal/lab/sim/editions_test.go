@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestEditionSeeds(t *testing.T) {
@@ -65,7 +64,6 @@ func TestSeedsThatHaveFoundFaultsOfHaltsPass(t *testing.T) {
 }
 
 func TestASaveThatWasPutOffIsNoSecondComputation(t *testing.T) {
-	testkit.KnownBug(t, "a-late-save-passes-for-a-second-computation", "p1 has not computed step 29 of stage 1 twice")
 	if v := Run(7004, nil, Ties.AsHeavy().LookingAhead().WithEditions()).Violation; v != nil {
 		t.Error(v)
 	}

@@ -125,20 +125,20 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 
 // saveSoon saves beside the trainer's work, one state after another. A restart loses what is under way.
 func (t *trainer) saveSoon() {
-	p, m, life := t.peer, t.model, t.life
+	p, m, life, of := t.peer, t.model, t.life, t.replica.Saving(t.model.at.Step)
 	t.savedAt = max(t.savedAt, p.w.now+p.w.upTo(saveTakes), p.unsyncedUntil)
 	p.soon(t.savedAt-p.w.now, func() {
 		if t.life == life {
-			t.save(m)
+			t.save(of, m)
 		}
 	})
 }
 
-func (t *trainer) save(m model) {
+func (t *trainer) save(of replica.Computation, m model) {
 	p := t.peer
 	if saved := t.write(m); saved != nil {
 		p.w.judge.saved(p, m, saved.File.(*file))
-		t.replica.AddSaved(saved, t.sketch(m))
+		t.replica.AddSaved(of, saved, t.sketch(m))
 		p.tend()
 		p.ring()
 	}
