@@ -23,6 +23,12 @@ func (c *Conductor) isAtBoundary() bool {
 	})
 }
 
+// isOvertaken reports whether an edition has begun by this step, without a halt, and peers came back before its plan was stored.
+func (s *stage) isOvertaken() bool {
+	present := s.controls.GetEdition()
+	return present != nil && s.step >= present.FirstStep && present.Number != s.plan.GetControls().GetEdition().GetNumber()
+}
+
 // holdsEditionUp reports whether a pipeline's open step must end before the organiser's change can hold. Its own code may never hand in.
 func (s *stage) holdsEditionUp() bool {
 	isOutgoing := controls.IsChanging(s.controls) || s.controls.GetEdition().GetNumber() != s.plan.GetControls().GetEdition().GetNumber()

@@ -80,6 +80,8 @@ func (s *stage) assess(now time.Time) bool {
 
 func (s *stage) whyHopeless(now time.Time) string {
 	switch {
+	case s.isOvertaken():
+		return fmt.Sprintf("it was begun with earlier code, as edition %d began; the next step has the new", s.controls.Edition.Number)
 	case s.count((*seat).isMember) == 0:
 		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
 		if err := s.admission().Shortfall(); err != nil && s.started() && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
