@@ -48,7 +48,7 @@ func (r *Replica) refoot(change func(*pb.Footing)) error {
 	next.Begun = next.Begun && f.mandate.HasScript
 	next.Promised = next.Begun || f.mandate.HasScript && !f.mandate.IsRefused
 	next.OnlyStored = !f.mandate.HasScript || next.OnlyStored && !next.Begun
-	if !f.mandate.HasScript || next.MissedStep <= f.mandate.TrustedStep {
+	if next.MissedStep <= f.mandate.TrustedStep {
 		next.MissedStep = 0
 	}
 	if proto.Equal(next, last) {

@@ -67,3 +67,16 @@ func TestASecondLateArchiveInheritsTheAuditThatTheFirstHasMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestALifeWithoutItsScriptPardonsNoAuditThatAnArchiveHasMissed(t *testing.T) {
+	r := newRig(t, true)
+	r.commit(66)
+	r.footing = &pb.Footing{Promised: true, Begun: true, UnauditedStep: 32, MissedStep: 32}
+	for _, hasScript := range []bool{false, true} {
+		r.mandate.HasScript = hasScript
+		r.restartArchive()
+		if r.wait(beat); r.footing.MissedStep != 32 || r.footing.Promised != hasScript {
+			t.Errorf("with a script (%v), its footing is %v", hasScript, r.footing)
+		}
+	}
+}
