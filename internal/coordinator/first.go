@@ -73,7 +73,7 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 
 func (c *Coordinator) agree(ctx context.Context, key claims.Key, request *pb.FirstWeightsRequest) (told *pb.FirstWeights, inUse bool, err error) {
 	begun, open, err := c.progress(ctx, request.Stage)
-	seated := key.Name == identity.ArchiveName
+	seated := key.Name == identity.ArchiveName || request.Resigns
 	if err == nil && !seated && (request.Offer != nil || request.Fix != nil) {
 		seated, err = c.isSeated(ctx, key.ID, request.Stage, open)
 	}
@@ -81,7 +81,7 @@ func (c *Coordinator) agree(ctx context.Context, key claims.Key, request *pb.Fir
 		return nil, false, err
 	}
 	var undecided, awaitsArchive bool
-	stage := claims.Stage{Begun: begun, Revoked: c.isRevoked, IsLost: func(first *pb.Snapshot) (lost bool) {
+	stage := claims.Stage{Begun: begun, Pipelined: c.ledger.Settings().Pipeline.GetMicrobatches() > 0, Revoked: c.isRevoked, IsLost: func(first *pb.Snapshot) (lost bool) {
 		lost, undecided = c.isLost(first)
 		return lost
 	}}

@@ -482,7 +482,9 @@ type FirstWeightsRequest struct {
 	// The snapshot on which the caller is about to compute.
 	Fix *Snapshot `protobuf:"bytes,4,opt,name=fix,proto3" json:"fix,omitempty"`
 	// The caller is about to check them.
-	Checks        bool `protobuf:"varint,5,opt,name=checks,proto3" json:"checks,omitempty"`
+	Checks bool `protobuf:"varint,5,opt,name=checks,proto3" json:"checks,omitempty"`
+	// The caller has said goodbye, and will compute on them no more without asking again.
+	Resigns       bool `protobuf:"varint,6,opt,name=resigns,proto3" json:"resigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *FirstWeightsRequest) GetFix() *Snapshot {
 func (x *FirstWeightsRequest) GetChecks() bool {
 	if x != nil {
 		return x.Checks
+	}
+	return false
+}
+
+func (x *FirstWeightsRequest) GetResigns() bool {
+	if x != nil {
+		return x.Resigns
 	}
 	return false
 }
@@ -1087,13 +1096,14 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +
 	"\x05fixed\x18\x03 \x01(\bR\x05fixed\x12\x1b\n" +
 	"\tauthor_id\x18\x04 \x01(\x06R\bauthorId\x12\x18\n" +
-	"\abackers\x18\x05 \x03(\x06R\abackers\"\xca\x01\n" +
+	"\abackers\x18\x05 \x03(\x06R\abackers\"\xe4\x01\n" +
 	"\x13FirstWeightsRequest\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12-\n" +
 	"\x05offer\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05offer\x12+\n" +
 	"\x04lost\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\x04lost\x12)\n" +
 	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\x12\x16\n" +
-	"\x06checks\x18\x05 \x01(\bR\x06checks\"\x9e\x02\n" +
+	"\x06checks\x18\x05 \x01(\bR\x06checks\x12\x18\n" +
+	"\aresigns\x18\x06 \x01(\bR\aresigns\"\x9e\x02\n" +
 	"\x11FirstWeightsReply\x121\n" +
 	"\x05first\x18\x01 \x01(\v2\x1b.swarmweave.v1.FirstWeightsR\x05first\x12\x1e\n" +
 	"\n" +

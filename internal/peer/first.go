@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"math"
 	"os"
@@ -41,6 +42,15 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	c.first, c.held.fromOrganiser = reply, reply.FromOrganiser && !reply.Unrecorded
 	ring(c.reportBell)
 	return nil
+}
+
+// resign lets others replace first weights on which no step has committed. If it fails, the organiser can revoke this peer.
+func (p *Peer) resign(request *pb.FirstWeightsRequest) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	if client := p.lines.Client(); client != nil && request != nil {
+		_, _ = client.AgreeOnFirstWeights(ctx, request)
+	}
 }
 
 // mayLoad checks first weights against the organiser's file, as any seat may have made them. It is false if they have

@@ -47,6 +47,29 @@ func TestAPeerAsksToBeLetGoOnlyOnceItHasReadAllItsStates(t *testing.T) {
 	<-left
 }
 
+func TestAPeerWhoseTrainerWasRefusedPartsLikeAnyOther(t *testing.T) {
+	p, _ := peerWithAState(t)
+	p.examine(t.Context(), p.openSnapshots()[0], false, p.state.restore)
+	p.state.refusal = "its rate is another"
+	p.hearStay(true, true)
+	left := make(chan error)
+	go func() { left <- p.part() }()
+	testkit.Eventually(t, "it part", func() bool { return p.nextReport().Standing.Parting })
+	p.hearStay(false, true)
+	testkit.Check(t, <-left)
+}
+
+func TestASuspendedPeerSaysToKeepItsFolder(t *testing.T) {
+	p, _ := peerWithAState(t)
+	p.examine(t.Context(), p.openSnapshots()[0], false, p.state.restore)
+	log := new(strings.Builder)
+	p.log, p.suspended = slog.New(slog.NewTextHandler(log, nil)), "its gradients are wild"
+	p.hearStay(false, true)
+	if testkit.Check(t, p.part()); !strings.Contains(log.String(), keepFolder) {
+		t.Errorf("it says %q", log)
+	}
+}
+
 func TestAPeerThatHasJustRestartedWaitsForACoordinatorBeforeItLeaves(t *testing.T) {
 	p, _ := peerWithAState(t)
 	defer p.openSnapshots()[0].Close()

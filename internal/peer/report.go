@@ -185,12 +185,12 @@ func (p *Peer) part() error {
 		p.log.Warn("no conductor has said whether the archive has this peer's state, which may be the last copy. " + keepFolder)
 		return nil
 	}
-	for began := time.Now(); p.isWilling() && !p.isForsaken() && p.state.Lingers(time.Since(began)); {
+	for began := time.Now(); !p.stranded && !p.isForsaken() && p.state.Lingers(time.Since(began)); {
 		p.mu.Unlock()
 		time.Sleep(linePoll)
 		p.mu.Lock()
 	}
-	p.state.Part(p.isWilling()) // only now, or it might be let go for the older states that it has read first
+	p.state.Part(!p.stranded) // only now, or it might be let go for the older states that it has read first
 	defer p.state.Part(false)
 	if ring(p.reportBell); p.state.IsParting() {
 		p.log.Info("leaving as soon as the run's archive, or a newcomer, has what it needs from this peer; interrupt again to leave at once")
@@ -211,15 +211,13 @@ func (p *Peer) part() error {
 		time.Sleep(linePoll)
 		p.mu.Lock()
 	}
-	if p.state.IsUnarchived() {
+	if isBarred := p.suspended != "" || p.stranded; p.state.IsUnarchived() || isBarred && len(p.state.shelf.States()) > 0 {
 		p.log.Warn("no archive can take this peer's state, which may be the last copy. " + keepFolder)
 	} else if p.unread.Load() > 0 || p.state.doubted > 0 {
 		p.log.Warn("this peer has a file that it could not read, which may be the last copy. " + keepFolder)
 	}
 	return nil
 }
-
-func (p *Peer) isWilling() bool { return p.state.whyOut() == "" && !p.stranded }
 
 // isForsaken says that no order is to be expected.
 func (p *Peer) isForsaken() bool {
@@ -234,7 +232,7 @@ func (p *Peer) isForsaken() bool {
 
 // awaitAdvice waits until a peer that has restarted knows which states it has, and whether to stay. It is false if it gives up.
 func (p *Peer) awaitAdvice() bool {
-	isUnsure := func() bool { return p.isWilling() && (p.unadvised || !p.state.checked) }
+	isUnsure := func() bool { return !p.stranded && (p.unadvised || !p.state.checked) }
 	if isUnsure() && !p.isForsaken() {
 		p.log.Info("leaving as soon as it is known whether the run's archive needs this peer's state; interrupt again to leave at once")
 	}
@@ -253,8 +251,10 @@ func (p *Peer) awaitAdvice() bool {
 func (p *Peer) leave() {
 	p.mu.Lock()
 	p.leaving = true
+	resignation := p.state.Resignation()
 	p.mu.Unlock()
 	ring(p.reportBell)
 	time.Sleep(goodbyeTakes)
+	p.resign(resignation)
 	p.log.Info("left")
 }

@@ -73,6 +73,15 @@ func (r *Replica) Offer(made *pb.Snapshot) *pb.FirstWeightsRequest {
 	return request
 }
 
+// Resignation is the request of a peer that has fixed first weights, and leaves before a step has committed, or nil.
+func (r *Replica) Resignation() *pb.FirstWeightsRequest {
+	last := r.shelf.Receipt(r.goal().GetStep())
+	if !r.goalOrigin().GetFirst().GetFixed() || r.isArchive || last.Aborts() < r.goal().GetStep() {
+		return nil
+	}
+	return &pb.FirstWeightsRequest{Stage: r.goal().GetStage(), Resigns: true}
+}
+
 // Begins reports whether a stage starts from a snapshot of step 0.
 func (r *Replica) Begins(made *pb.Snapshot) bool {
 	o := r.originOf(made.GetStage())

@@ -95,8 +95,9 @@ func withRemedy(refusal error, founding *pb.Settings, standing, theirs *pb.Recip
 // A Stage is what is known of one, for a request about its first weights.
 type Stage struct {
 	// Begun means that it has committed a step.
-	Begun   bool
-	Revoked Revoked
+	Begun     bool
+	Pipelined bool
+	Revoked   Revoked
 	// IsLost is asked before first weights are replaced: the word of the peer that offers others is not enough.
 	IsLost func(*pb.Snapshot) bool
 	// ArchiveComputes means that an archive with the training script is there.
@@ -106,6 +107,10 @@ type Stage struct {
 // standing is the first weights without what only revoked keys have done to them.
 func (s Stage) standing(kept *pb.FirstWeights) *pb.FirstWeights {
 	switch {
+	case kept != nil && s.Begun && !kept.Fixed: // its last backer resigned as the step committed
+		kept = pb.ShallowCopy(kept)
+		kept.Fixed = true
+		return kept
 	case kept == nil || s.Begun || (kept.Fixed && !s.Revoked.all(kept.Backers)):
 		return kept
 	case s.Revoked(kept.AuthorId):
@@ -127,6 +132,8 @@ func (s Stage) Heed(kept *pb.FirstWeights, request *pb.FirstWeightsRequest, key 
 	next := recipe.FirstWeights(standing, request, key.Name)
 	fixes := checkpoint.Same(request.Fix, standing.GetSnapshot())
 	switch {
+	case request.Resigns:
+		return s.without(kept, key)
 	case fixes && (!standing.Fixed || lacks(standing.Backers, key)):
 		next = proto.CloneOf(next)
 		next.AuthorId, next.Backers = standing.AuthorId, append(next.Backers, key.ID)
@@ -138,6 +145,17 @@ func (s Stage) Heed(kept *pb.FirstWeights, request *pb.FirstWeightsRequest, key 
 	default:
 		next.AuthorId = key.ID
 	}
+	return next
+}
+
+// without takes back a key's backing. In a pipeline, its microbatches live on in the other stages' gradients.
+func (s Stage) without(kept *pb.FirstWeights, key Key) *pb.FirstWeights {
+	if s.Begun || s.Pipelined || !isOpen(kept.GetBackers()) || lacks(kept.Backers, key) {
+		return kept
+	}
+	next := proto.CloneOf(kept)
+	next.Backers = slices.DeleteFunc(next.Backers, func(id uint64) bool { return id == key.ID })
+	next.Fixed = len(next.Backers) > 0
 	return next
 }
 

@@ -104,3 +104,38 @@ func TestAnArchivesFirstWeightsReplaceOnlyAVolunteersThatAreNotFixed(t *testing.
 		}
 	}
 }
+
+// giveWayAfter reports whether first weights that some keys have fixed are replaced once key 1 has resigned.
+func giveWayAfter(stage claims.Stage, commitsMeanwhile bool, backers ...uint64) bool {
+	first, other := &pb.Snapshot{Digest: []byte{1}}, &pb.Snapshot{Digest: []byte{2}}
+	stage.Revoked, stage.IsLost = among(), func(*pb.Snapshot) bool { return true }
+	kept := stage.Heed(nil, &pb.FirstWeightsRequest{Offer: first}, key(1))
+	for _, id := range backers {
+		kept = stage.Heed(kept, &pb.FirstWeightsRequest{Fix: first}, key(id))
+	}
+	kept, stage.Begun = stage.Heed(kept, &pb.FirstWeightsRequest{Resigns: true}, key(1)), stage.Begun || commitsMeanwhile
+	return stage.Heed(kept, &pb.FirstWeightsRequest{Offer: other, Lost: first}, key(9)).Snapshot == other
+}
+
+func TestAGoodbyeFreesOnlyFirstWeightsOnWhichNothingElseRests(t *testing.T) {
+	if !giveWayAfter(claims.Stage{}, false, 1) {
+		t.Error("they stay, though their only backer has resigned")
+	}
+	for what, gaveWay := range map[string]bool{
+		"another backs them too":  giveWayAfter(claims.Stage{}, false, 1, 2),
+		"only another backs them": giveWayAfter(claims.Stage{}, false, 2),
+		"a step had committed":    giveWayAfter(claims.Stage{Begun: true}, false, 1),
+		"a step was being stored": giveWayAfter(claims.Stage{}, true, 1),
+	} {
+		if gaveWay {
+			t.Errorf("they give way, though %s", what)
+		}
+	}
+}
+
+func TestAPipelineBeginsThoughTheMakerOfItsFirstWeightsIsGone(t *testing.T) {
+	testkit.KnownBug(t, "no-archive-keeps-the-first-weights", "they stay")
+	if !giveWayAfter(claims.Stage{Pipelined: true}, false, 1) {
+		t.Error("they stay")
+	}
+}

@@ -151,12 +151,17 @@ func (s *swarm) begin(v *volunteer, file string) error {
 
 // fixFirstWeightsAndLeave has ada hand in to a run that is paused before its first step. It returns other weights than hers.
 func (s *swarm) fixFirstWeightsAndLeave() (others string) {
+	return s.fixFirstWeightsAndGet(os.Interrupt)
+}
+
+func (s *swarm) fixFirstWeightsAndGet(signal os.Signal) (others string) {
 	ada, file := s.join("ada", 1), weightsFile(s.T, values)
 	s.say("pause", "--dir=run")
 	testkit.Check(s, s.begin(ada, file))
 	s.handIn(ada)
-	testkit.Check(s, ada.Process.Signal(os.Interrupt))
-	ada.awaitLine(s.T, "msg=left")
+	if testkit.Check(s, ada.Process.Signal(signal)); signal != os.Kill {
+		ada.awaitLine(s.T, "msg=left")
+	}
 	s.say("resume", "--dir=run")
 	data := testkit.Must(os.ReadFile(file))
 	data[len(data)-1] = 0x3f
@@ -175,7 +180,6 @@ func TestFirstWeightsOutlastAMakerThatLeavesBeforeTheFirstStep(t *testing.T) {
 
 func TestARunBeginsThoughTheMakerOfItsFirstWeightsIsGone(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "no-archive-keeps-the-first-weights", "must revoke")
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")
 	others := s.fixFirstWeightsAndLeave()
 	if err := s.begin(s.join("ben", 2), others); err != nil {
@@ -186,7 +190,7 @@ func TestARunBeginsThoughTheMakerOfItsFirstWeightsIsGone(t *testing.T) {
 func TestRevokingTheMakerOfLostFirstWeightsFreesAPeerThatHasGivenUp(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")
-	others := s.fixFirstWeightsAndLeave()
+	others := s.fixFirstWeightsAndGet(os.Kill)
 	ben := s.join("ben", 2)
 	if err := s.begin(ben, others); err == nil || !strings.Contains(err.Error(), "must revoke") {
 		t.Fatal("it is told: ", err)
