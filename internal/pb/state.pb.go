@@ -1007,8 +1007,8 @@ type Standing struct {
 	HeldBack *Span `protobuf:"bytes,700,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// What its volunteer allows its folder, or 0 for no limit.
 	DiskLimitBytes uint64 `protobuf:"varint,701,opt,name=disk_limit_bytes,json=diskLimitBytes,proto3" json:"disk_limit_bytes,omitempty"`
-	// Its disk has some, though no span may show them.
-	HasResults    bool `protobuf:"varint,702,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	// Those that its disk has synced, of any stage, the newest first. Only a leaver says, and a custodian that is held up.
+	Results       []*Standing_Result `protobuf:"bytes,703,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,11 +1267,11 @@ func (x *Standing) GetDiskLimitBytes() uint64 {
 	return 0
 }
 
-func (x *Standing) GetHasResults() bool {
+func (x *Standing) GetResults() []*Standing_Result {
 	if x != nil {
-		return x.HasResults
+		return x.Results
 	}
-	return false
+	return nil
 }
 
 // A Source is a snapshot, and some of the peers that hold it.
@@ -1622,6 +1622,58 @@ func (x *Advice) GetBoundaries() []*Named {
 	return nil
 }
 
+type Standing_Result struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	ShortDigest   uint64                 `protobuf:"fixed64,2,opt,name=short_digest,json=shortDigest,proto3" json:"short_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing_Result) Reset() {
+	*x = Standing_Result{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing_Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing_Result) ProtoMessage() {}
+
+func (x *Standing_Result) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing_Result.ProtoReflect.Descriptor instead.
+func (*Standing_Result) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Standing_Result) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Standing_Result) GetShortDigest() uint64 {
+	if x != nil {
+		return x.ShortDigest
+	}
+	return 0
+}
+
 type Source_Holder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1634,7 +1686,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1698,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1813,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vmissed_step\x18\xe7\x05 \x01(\x04R\n" +
 	"missedStep\x12 \n" +
 	"\vonly_stored\x18\xe8\x05 \x01(\bR\n" +
-	"onlyStored\"\xe2\t\n" +
+	"onlyStored\"\xbc\n" +
+	"\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1800,9 +1853,11 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"lacked_way\x18\xd1\x05 \x01(\v2\x12.swarmweave.v1.WayR\tlackedWay\x121\n" +
 	"\theld_back\x18\xbc\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12)\n" +
-	"\x10disk_limit_bytes\x18\xbd\x05 \x01(\x04R\x0ediskLimitBytes\x12 \n" +
-	"\vhas_results\x18\xbe\x05 \x01(\bR\n" +
-	"hasResults\"\xdd\x01\n" +
+	"\x10disk_limit_bytes\x18\xbd\x05 \x01(\x04R\x0ediskLimitBytes\x129\n" +
+	"\aresults\x18\xbf\x05 \x03(\v2\x1e.swarmweave.v1.Standing.ResultR\aresults\x1a?\n" +
+	"\x06Result\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12!\n" +
+	"\fshort_digest\x18\x02 \x01(\x06R\vshortDigest\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
@@ -1855,37 +1910,38 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_swarmweave_v1_state_proto_goTypes = []any{
-	(*Position)(nil),      // 0: swarmweave.v1.Position
-	(*Mark)(nil),          // 1: swarmweave.v1.Mark
-	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
-	(*Waiver)(nil),        // 3: swarmweave.v1.Waiver
-	(*Way)(nil),           // 4: swarmweave.v1.Way
-	(*Span)(nil),          // 5: swarmweave.v1.Span
-	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
-	(*Save)(nil),          // 7: swarmweave.v1.Save
-	(*Verdict)(nil),       // 8: swarmweave.v1.Verdict
-	(*Appointment)(nil),   // 9: swarmweave.v1.Appointment
-	(*Named)(nil),         // 10: swarmweave.v1.Named
-	(*Footing)(nil),       // 11: swarmweave.v1.Footing
-	(*Standing)(nil),      // 12: swarmweave.v1.Standing
-	(*Source)(nil),        // 13: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 14: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 15: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 16: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 17: swarmweave.v1.Sketch
-	(Checkpoint_Basis)(0), // 18: swarmweave.v1.Checkpoint.Basis
+	(*Position)(nil),        // 0: swarmweave.v1.Position
+	(*Mark)(nil),            // 1: swarmweave.v1.Mark
+	(*Rollback)(nil),        // 2: swarmweave.v1.Rollback
+	(*Waiver)(nil),          // 3: swarmweave.v1.Waiver
+	(*Way)(nil),             // 4: swarmweave.v1.Way
+	(*Span)(nil),            // 5: swarmweave.v1.Span
+	(*Snapshot)(nil),        // 6: swarmweave.v1.Snapshot
+	(*Save)(nil),            // 7: swarmweave.v1.Save
+	(*Verdict)(nil),         // 8: swarmweave.v1.Verdict
+	(*Appointment)(nil),     // 9: swarmweave.v1.Appointment
+	(*Named)(nil),           // 10: swarmweave.v1.Named
+	(*Footing)(nil),         // 11: swarmweave.v1.Footing
+	(*Standing)(nil),        // 12: swarmweave.v1.Standing
+	(*Source)(nil),          // 13: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),     // 14: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),          // 15: swarmweave.v1.Advice
+	(*Standing_Result)(nil), // 16: swarmweave.v1.Standing.Result
+	(*Source_Holder)(nil),   // 17: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),          // 18: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0),   // 19: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	6,  // 0: swarmweave.v1.Way.from:type_name -> swarmweave.v1.Snapshot
 	6,  // 1: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
-	17, // 2: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	18, // 2: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 3: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
 	13, // 4: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
 	13, // 5: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
-	17, // 6: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
-	18, // 7: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	18, // 6: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	19, // 7: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
 	6,  // 8: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
 	6,  // 9: swarmweave.v1.Footing.audited:type_name -> swarmweave.v1.Snapshot
 	0,  // 10: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
@@ -1895,31 +1951,32 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	5,  // 14: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
 	7,  // 15: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
 	8,  // 16: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	17, // 17: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	18, // 17: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
 	8,  // 18: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
 	4,  // 19: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
 	4,  // 20: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
 	5,  // 21: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
-	6,  // 22: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	16, // 23: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	16, // 24: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 25: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 26: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	14, // 27: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	10, // 28: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	9,  // 29: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	13, // 30: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	16, // 31: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	4,  // 32: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
-	5,  // 33: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
-	5,  // 34: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
-	10, // 35: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
-	16, // 36: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 22: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Standing.Result
+	6,  // 23: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	17, // 24: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	17, // 25: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 26: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 27: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	14, // 28: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	10, // 29: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	9,  // 30: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	13, // 31: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	17, // 32: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	4,  // 33: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
+	5,  // 34: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
+	5,  // 35: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
+	10, // 36: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
+	17, // 37: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1935,7 +1992,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,15 +1,19 @@
-# A late save passes for a lone member's second computation
+# A late save passed for a lone member's second computation
 
-**Open.** WRONG
+**Fixed.** WRONG
 
-**Found by** the simulator: `ties` 7004 with `--heavy --ahead --editions`. It has not been shown on real processes.
+**Found by** the simulator: `ties` 7004 with `--heavy --ahead --editions`, and 701000270 with `--ahead --editions`.
 
-**How it shows.** A checkpoint is recorded as `single`, though both files are of one computation. In that seed only the basis is shown to be wrong, but one slip could so become a settled state.
+**How it showed.** A checkpoint was recorded as `single`, though both files were of one computation. One slip could so become a settled state.
 
-**Cause.** A save that may wait is not among `duty.savings`. At a halt the peer asks for the same state at once, and gets it. The first save begins 13 ms before the replay, and lands after the second computation's was asked for. No file says of which computation it is, and only a timer, `repeatsUntil`, keeps the two apart.
+**Causes.** No file said of which computation it was, and only a timer kept a save that had been put off from landing as the second.
+And the way back from a replay, which loads the first computation's save, itself counted as a replay. A step that was applied after it passed for computed again.
 
-By reading, the PyTorch client is less exposed than the simulator's trainer: it makes one file for both requests, unless the first is already done.
+**Fix.** The peer numbers a trainer's computations, and notes the number when a save begins. The API already has a trainer finish its saving before it loads, so its protocol is unchanged.
+The same number keeps a wrong state's late save off the shelf, which replaces the timer and two other cases. Only a replay from a checkpoint is a second computation.
 
-**Not tried yet.** Number each request for a save, and have the trainer return the number with the file. That changes the trainers' protocol. To count the waiting save as under way would only lengthen the timer.
+**Not built.** A number that the trainer returns. Released trainers would need this rule anyway.
 
-**Test.** `TestASaveThatWasPutOffIsNoSecondComputation` is marked.
+**Tests.** `TestASaveThatWasPutOffIsNoSecondComputation`, `TestALateSaveOfTheFirstComputationDoesNotPassForTheSecond`, and the second seed.
+
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** An heir that was held up was taken to have asked the leaver in vain. But it is told of other stages' peers only then.
 
-**Fix.** The leaver stays until the heir has been held up for 10 s. That is still a timer, and no proof that it was asked.
+**Fix.** Both list the results that they have synced, and the leaver stays while it has one beyond the heir's way that the heir lacks. A first fix waited 10 s, which proved nothing.
 
-**Test.** `TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpCanHaveAskedIt`, and that seed.
+**Test.** `TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpHasThem`, and that seed.
 
-**Cost.** Leaving takes up to 10 s longer beside an heir that is stuck.
+**Cost.** Beside an heir that is stuck for good, a leaver may wait its minute, and exit with an error.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Demand an archive that runs the script, which would stop documented runs without one.
 
-**Test.** None.
+**Test.** `TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes` is expected to fail.

@@ -4,11 +4,13 @@
 
 **Found by** the simulator (K13, W22).
 
-**How it showed.** Both end without saying `last`, and their saves differ by rounding. The last step gets no checkpoint, so `export` refuses. The results stay, and an archive's script or a newcomer makes it.
+**How it shows.** A stage's trainers end without saying `last`, and no two of their saves agree. The last step gets no checkpoint, so `export` refuses. The results stay, and an archive's script or two newcomers make it.
 
-**Cause.** Nobody wins a disagreement, and no trainer is left to replay.
+**Fixed in part.** In most seeds [two saves did agree, and one was let go or hidden](a-forger-outlasts-the-leavers.md).
 
-**Left to try.** Have a leaving volunteer start its trainer again for the replay. To take either file would let a wrong one win.
+**Why the rest has no fix without a trainer.** Take two runs with the same receipts. In one, A's file is the true state and B has slipped. In the other, whose script differs, the same two files have the opposite roles.
+No peer can apply a result, and no later step has a sketch, so all that the peers and the ledger hold is the same in both. Any choice is wrong in one of them.
 
-**Test.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` and `TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep` are expected to fail.
-The simulator draws the case beside wrong trainers and forgers too, and it is [the commonest cause of a failing seed](../370-stricter-judges.md).
+**Not built.** `swarmweave volunteer` could start a trainer again for the replay. The PyTorch client says `last` unless it fails or is killed, so that would restart what has just crashed, or was told to stop.
+
+**Test.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` is expected to fail.

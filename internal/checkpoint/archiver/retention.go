@@ -58,7 +58,7 @@ func (a *Archive) label() {
 			if item.Named == nil {
 				item.Named = a.named(item.Snapshot)
 			}
-			if item.Named != nil && item.Step < s.Shelf.Floor() {
+			if item.Named != nil && item.Step < s.Shelf.Floor() && !s.isLastSave(item) {
 				item.Save = nil
 			}
 		}

@@ -113,9 +113,11 @@ func (l *line) isEnding() bool {
 		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() && len(s.stayers()) == 0 })
 }
 
-// isThinning reports whether a replica is leaving with the present state, and may leave too few to agree on it.
+// isThinning reports whether a replica is leaving with the present state, and may leave too few, or too few saves, to agree on it.
 func (s *stage) isThinning() bool {
-	return slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.isLeaving() && s.hasPassed(p, s.changedAt()) }) && len(s.stayers()) < enoughToAgree
+	leavers := those(s.peers, func(p *Peer) bool { return p.isLeaving() && s.hasPassed(p, s.changedAt()) })
+	takesSave := func(p *Peer) bool { return p.Parting && s.saveOf(p, s.changedAt()) != nil }
+	return len(leavers) > 0 && (len(s.stayers()) < enoughToAgree || slices.ContainsFunc(leavers, takesSave))
 }
 
 func (p *Peer) isLeaving() bool { return p.Parting || p.Finishing }
@@ -234,9 +236,9 @@ func (l *line) inheritedStep() (newest uint64) {
 	return newest
 }
 
-// retryStep follows a disagreement. A third computation may settle it. Without one, rounding has half as long to add up.
+// retryStep follows a disagreement. Another pair of saves may settle it. Without one, rounding has half as long to add up.
 func (s *stage) retryStep() uint64 {
-	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.faults[p.id()].news == 0 && s.saveOf(p, s.step) != nil }) {
+	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return !s.isDrawn(p.id()) && !s.isTriedOut(p) && s.saveOf(p, s.step) != nil }) {
 		return s.step
 	}
 	step := s.newest().GetStep()

@@ -3,7 +3,6 @@ package registrar
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -21,7 +20,6 @@ type custody struct {
 	floor, base uint64
 	proof       checkpoint.Proof          // of the disks that stay
 	partedAt    map[uint64]uint64         // by leaver: the last step that it answers for
-	heldUpAt    map[uint64]time.Time      // by custodian: since when it has been
 	audits      map[uint64]audit          // by computing archive
 	lackedBytes uint64                    // see shortfall
 	boundaries  []listing                 // beside those listed

@@ -81,3 +81,13 @@ func TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep(t *testing.T) {
 		t.Error("the last step has no checkpoint")
 	}
 }
+
+func TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes(t *testing.T) {
+	testkit.KnownBug(t, "few-keys-choose-the-weights", "a wrong state is settled")
+	for seed := range uint64(100) { // one draw in 15 is of those two
+		s := newSwarm(t, 6)
+		s.config.Seed, s.peers[0].wrong, s.peers[1].wrong = seed, true, true
+		s.takeOver()
+		s.train(20)
+	}
+}

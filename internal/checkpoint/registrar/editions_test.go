@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,4 +66,20 @@ func TestAHaltAsksNoStageForAFileOnWhichTwoHaveAgreed(t *testing.T) {
 	s.controls, s.view.AtBoundary = &pb.Controls{Coming: &pb.Edition{Number: 1}}, true
 	s.pass(2 * time.Minute)
 	s.expect("3 ONCE?", "3 SINGLE?", "3 SINGLE")
+}
+
+func TestAHaltSettlesNoStateThatOneWhoHasFallenSilentHadDisputed(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.peers[1].wrong = true
+	s.train(3)
+	s.controls, s.view.AtBoundary = &pb.Controls{Coming: &pb.Edition{Number: 1}}, true
+	s.pass(time.Minute)
+	s.peers[1].dead = true
+	if s.pass(5 * time.Minute); s.IsAtCheckpoint() || !slices.Contains(s.Glance(0).Disagreeing, "peer-2") {
+		t.Errorf("the ledger has %v, and it shows %v", s.written, s.Glance(0))
+	}
+	s.Revoke(2)
+	if s.pass(time.Second); !s.IsAtCheckpoint() {
+		t.Errorf("after its revocation the ledger has %v", s.written)
+	}
 }

@@ -1,10 +1,8 @@
 package registrar
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -20,18 +18,6 @@ func (s *stage) noteLeavers() {
 		parting[p.id()] = p.Parting
 	}
 	maps.DeleteFunc(s.partedAt, func(id, _ uint64) bool { return !parting[id] })
-	heldUpAt := map[uint64]time.Time{}
-	for _, p := range those(s.custodians, (*Peer).isHeldUp) {
-		heldUpAt[p.id()] = cmp.Or(s.heldUpAt[p.id()], s.viewedAt)
-	}
-	s.heldUpAt = heldUpAt
-}
-
-// hasAskedAround reports whether an heir is still held up after all whom it was told of have had the time to answer.
-// It hears of other stages' peers only once it is held up, and may at first be so by a lost state.
-func (s *stage) hasAskedAround(p *Peer) bool {
-	at, isCustodian := s.heldUpAt[p.Holder.GetId()]
-	return p.isHeldUp() && (!isCustodian || s.viewedAt.Sub(at) >= leastPatience)
 }
 
 // noteKeepers takes a step that may have counted on a leaver's disk.
@@ -54,10 +40,12 @@ func (r *Registrar) Needs(id uint64) bool {
 	})
 }
 
-// isWanted reports whether a peer has the state after a step, and too few who stay have saved it.
+// isWanted reports whether a peer has the state after a step, and those who stay have yet to show that they can do without it.
+// Until a file is agreed, any two saves may prove to differ, with no trainer left to replay.
 func (s *stage) isWanted(p *Peer, step uint64) bool {
 	staying := those(s.peers, func(other *Peer) bool { return !other.Archive && !other.isLeaving() && s.saveOf(other, step) != nil })
-	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && (len(staying) < 2 || len(s.stayers()) < enoughToAgree)
+	isSpare := step == s.step && s.file != nil && len(staying) > 1 && len(s.stayers()) >= enoughToAgree
+	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && !isSpare
 }
 
 // heirs are the custodians, and those who cannot speak for themselves just now. One that nobody has heard yet has nothing.
@@ -71,28 +59,46 @@ func (s *stage) heirs() []*Peer {
 	return heirs
 }
 
-// isOwed reports whether a leaver has something that is not proved to outlast it, and that somebody could take: the newest
-// checkpoint's file, the results that are held back for an archive, or the way to its last step.
+// isOwed reports whether a leaver has something that is not proved to outlast it, and that somebody could take: the file of the newest
+// checkpoint or of an edition's, the results that are held back for an archive, or the way to its last step.
 func (s *stage) isOwed(leaver *Peer) bool {
 	heirs := s.heirs()
 	isOwed := func(heirs []*Peer, step uint64, claim func(*Peer) checkpoint.Proof) bool {
 		return len(heirs) > 0 && !s.agreed(heirs, claim).Replaces(step)
 	}
-	newest := s.fileAt(s.newest().GetStep())
-	if Holds(leaver.Standing, newest) && isOwed(heirs, newest.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, newest) }) {
-		return true
+	steps := append(s.boundarySteps(), s.newest().GetStep())
+	for _, l := range slices.Concat(s.boundaries, s.listed) {
+		file := l.Source.Snapshot
+		if slices.Contains(steps, file.Step) && Holds(leaver.Standing, file) && isOwed(heirs, file.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, file) }) {
+			return true
+		}
 	}
 	roomy := those(heirs, func(p *Peer) bool { return s.hasRoomToHoldBack(p.Standing) })
 	if has := leaver.HeldBack.GetToStep(); s.heldBack != nil && has > s.heldBack.FromStep && isOwed(roomy, min(has, s.heldBack.ToStep), s.heldBackOf) {
 		return true
 	}
-	// It may have results that no span of its own shows, but an heir that stays held up has asked it for those in vain.
-	own, _ := Reach(&pb.Standing{Spans: s.spansOf(leaver)}, s.index)
 	claim := s.wayOf
 	if s.settled() == nil && !slices.ContainsFunc(leaver.Spans, s.isLoadable) { // there is no start that anybody may load
 		claim = func(p *Peer) checkpoint.Proof { return s.furthestOf(p, func(*pb.Span) bool { return true }) }
 	}
-	heirs = those(heirs, func(p *Peer) bool { return p.Full || !s.hasAskedAround(p) || own > 0 && !claim(p).Replaces(own) })
-	hasFiles := leaver.HasResults || len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
+	heirs = those(heirs, func(p *Peer) bool { return p.Full || !p.isHeldUp() || s.hasMore(leaver, p, claim(p)) })
+	hasFiles := len(leaver.Results)+len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
 	return hasFiles && s.partedAt[leaver.id()] > 0 && isOwed(heirs, s.partedAt[leaver.id()], claim)
+}
+
+// hasMore reports whether a leaver has anything beyond an heir's way that the heir lacks. No span shows the results past a gap,
+// nor those of a stage that the leaver was moved from.
+func (s *stage) hasMore(leaver, heir *Peer, way checkpoint.Proof) bool {
+	own, _ := Reach(&pb.Standing{Spans: s.spansOf(leaver)}, s.index)
+	has := map[[2]uint64]bool{}
+	for _, r := range heir.Results {
+		has[[2]uint64{r.Step, r.ShortDigest}] = true
+	}
+	return own > 0 && !way.Replaces(own) || slices.ContainsFunc(leaver.Results, func(r *pb.Standing_Result) bool {
+		isOnWay := s.floor < r.Step && r.Step <= s.partedAt[leaver.id()] && !s.rollbacks().Undid(r.Step)
+		return isOnWay && !way.Replaces(r.Step) && !has[[2]uint64{r.Step, r.ShortDigest}]
+	}) || slices.ContainsFunc(s.listed, func(l listing) bool {
+		file := l.Source.Snapshot
+		return !way.Replaces(file.Step) && Holds(leaver.Standing, file) && !Holds(heir.Standing, file)
+	})
 }

@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,14 +41,18 @@ func TestALeaverStaysUntilAJoinerHasSyncedItsSteps(t *testing.T) {
 	s.wantNeeded(false, "it has all")
 }
 
-func TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpCanHaveAskedIt(t *testing.T) {
+func TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpHasThem(t *testing.T) {
 	s, leaver := loneLeaver(t, 1)
-	leaver.Saved, leaver.Saves, leaver.Spans, leaver.HasResults = nil, nil, nil, true
+	leaver.Saved, leaver.Saves, leaver.Spans, leaver.Results = nil, nil, nil, []*pb.Standing_Result{{Step: 3, ShortDigest: 7}}
 	heir := s.join(0)
 	heir.lazy, heir.CannotReplay, heir.Trainer.Step, heir.Lacking = true, true, 0, true
 	s.wantNeeded(true, "the heir is only now told to ask other stages' peers")
-	s.pass(10 * time.Second)
-	s.wantNeeded(false, "it has asked in vain")
+	s.pass(time.Minute)
+	s.wantNeeded(true, "it has been held up for long")
+	heir.Results = []*pb.Standing_Result{{Step: 3, ShortDigest: 8}}
+	s.wantNeeded(true, "it has another stage's result of that step")
+	heir.Results = leaver.Results
+	s.wantNeeded(false, "it lacks only what the leaver lacks too")
 }
 
 func TestALeaverStaysForAnHeirThatCannotSpeakForItself(t *testing.T) {
@@ -99,6 +104,26 @@ func TestALeaverThatHasJustRestartedStaysForResultsThatNoSpanShowsYet(t *testing
 	s, leaver := loneLeaver(t, 1)
 	s.join(0).Standing, leaver.Standing = &pb.Standing{}, &pb.Standing{Parting: true}
 	s.wantNeeded(false, "its disk is empty")
-	leaver.HasResults = true
+	leaver.Results = []*pb.Standing_Result{{Step: 5}}
 	s.wantNeeded(true, "it has results")
+}
+
+func TestALeaverStaysUntilOthersHaveTheCheckpointOnWhichAnEditionBegan(t *testing.T) {
+	s := newSwarm(t, 4)
+	s.train(20)
+	boundary := slices.Clone(s.peers[0].Saved)
+	s.controls = &pb.Controls{Boundaries: []uint64{16}}
+	s.train(60)
+	s.pass(time.Minute)
+	for _, p := range s.peers {
+		p.Saved = slices.DeleteFunc(p.Saved, func(file *pb.Snapshot) bool { return file.Step == 16 })
+	}
+	s.peers[0].Parting, s.peers[0].Computes = true, false
+	s.wantNeeded(false, "it lacks that file too")
+	s.peers[0].Saved = append(s.peers[0].Saved, boundary...)
+	s.wantNeeded(true, "it alone has it")
+	for _, p := range s.peers[1:3] {
+		p.Saved = append(p.Saved, boundary...)
+	}
+	s.wantNeeded(false, "two others have taken it")
 }

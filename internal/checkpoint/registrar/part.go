@@ -70,8 +70,8 @@ func (s *stage) advance(now time.Time) outcome {
 		if why := s.objection(author, checker); why != "" { // even of one that has just been moved
 			return s.disagree(now, why, author, checker)
 		}
-		isHere := author.Stage == int(s.index) && checker.Stage == int(s.index)
-		if isHere && (s.isAgreed(now, author, checker) || s.carriesOn(now, author, checker)) {
+		isAtHand := checker.Stage == int(s.index) && (author.Stage == checker.Stage || s.saveOf(author, s.step) != nil)
+		if isAtHand && (s.isAgreed(now, author, checker) || s.carriesOn(now, author, checker)) {
 			s.hopedAt = now
 			return pending
 		}
@@ -262,7 +262,11 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	}
 	for _, p := range slices.Compact([]*Peer{author, checker}) {
 		if s.saveOf(p, s.step) == nil || (theirs != nil && own != nil) {
-			s.blame(p, func(f *fault) { f.unsaved = s.saveOf(p, s.step) == nil && author != checker })
+			s.blame(p, func(f *fault) {
+				if f.unsavedAt = (time.Time{}); s.saveOf(p, s.step) == nil && author != checker {
+					f.unsavedAt = now
+				}
+			})
 		}
 	}
 	s.timeouts++

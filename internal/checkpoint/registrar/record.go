@@ -63,21 +63,23 @@ func (l *line) recorded(step uint64) grade {
 
 // IsAtCheckpoint reports whether an edition may begin on every stage's present state. In a run without states it always may.
 func (r *Registrar) IsAtCheckpoint() bool {
-	return !slices.ContainsFunc(r.stages, (*stage).mayHaveState) || !slices.ContainsFunc(r.stages, (*stage).awaitsCheckpoint)
+	return !slices.ContainsFunc(r.stages, (*stage).mayHaveState) || !slices.ContainsFunc(r.lines, (*line).awaitsCheckpoint)
 }
 
 func (s *stage) mayHaveState() bool {
 	return s.first != nil || s.last.GetStateful() || s.last.GetSketched() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
 }
 
-// awaitsCheckpoint is content with one computation, which is never settled, only if no second is to be had.
-func (s *stage) awaitsCheckpoint() bool {
-	if s.recorded(s.changedAt()) != once {
-		return s.recorded(s.changedAt()) != sound
-	}
+// awaitsCheckpoint is content with one computation, which is never settled, only if some stage can have no second.
+func (l *line) awaitsCheckpoint() bool {
+	grade := l.recorded(l.changedAt())
+	return grade != sound && (grade != once || !slices.ContainsFunc(l.members, (*stage).staysOnce))
+}
+
+func (s *stage) staysOnce() bool {
 	file := s.fileIn(s.newest())
 	author := find(s.peers, authorAlone(file))
-	return gradeOf(file.Basis) == once && (author == nil || !author.CannotReplay && !author.Lacking)
+	return gradeOf(file.Basis) == once && author != nil && (author.CannotReplay || author.Lacking)
 }
 
 // newest is nil while there is only checkpoint 0.
@@ -128,7 +130,7 @@ func (s *stage) stateBytes() uint64 {
 
 func (s *stage) weighSaves() {
 	sizes := []uint64{s.savedBytes, s.savedBytes}
-	for _, p := range those(s.peers, func(p *Peer) bool { return len(p.Saves) > 0 }) {
+	for _, p := range those(s.peers, func(p *Peer) bool { return len(p.Saves) > 0 && p.Saves[0].Snapshot.GetStage() == s.index }) {
 		sizes = append(sizes, p.Saves[0].Snapshot.GetSizeBytes())
 	}
 	slices.Sort(sizes)
@@ -206,11 +208,22 @@ func (l *line) accept() {
 // settleBoundary takes the organiser's call for an edition as the word for what a lone member has computed twice.
 // Steps would settle that, and a halted run makes none. Its basis stays, so archives still audit it.
 func (l *line) settleBoundary() {
-	if l.view.AtBoundary && !l.view.Incomplete && l.writing == nil && l.recorded(l.changedAt()) == single && !l.wantsLast() {
+	if l.view.AtBoundary && !l.view.Incomplete && l.writing == nil && l.recorded(l.changedAt()) == single && !l.wantsLast() && !slices.ContainsFunc(l.members, (*stage).isContested) {
 		record := proto.CloneOf(l.newest())
 		record.Settled = true
 		l.store(record)
 	}
+}
+
+// isContested reports whether somebody has disagreed with the lone author of the newest checkpoint. Silence does not take that back.
+func (s *stage) isContested() bool {
+	author := authorAlone(s.fileIn(s.newest()))
+	for id, f := range s.faults {
+		if author != 0 && id != author && f.disagreedIn != 0 && s.isRecent(f) {
+			return true
+		}
+	}
+	return false
 }
 
 // Named says that the ledger holds a record. Only now is any peer told of it.

@@ -297,10 +297,10 @@ func (r *Registrar) Learn(receipt *pb.Receipt) {
 // Miss says that the ledger no longer has a receipt that was unread. No save of that step then has the right history.
 func (r *Registrar) Miss(at *pb.Position) { r.Learn(&pb.Receipt{Stage: at.Stage, Step: at.Step}) }
 
-// Revoke takes back what a key has computed for a checkpoint that is not written yet.
+// Revoke takes back what a key has computed for a checkpoint that is not written yet, and its disagreements.
 func (r *Registrar) Revoke(id uint64) {
 	for _, s := range r.stages {
-		if s.isDrawn(id) && s.writing == nil {
+		if delete(s.faults, id); s.isDrawn(id) && s.writing == nil {
 			s.part = part{}
 		}
 	}

@@ -40,9 +40,9 @@ type fault struct {
 	step        uint64
 	disagreedIn uint64 // an attempt, or 0
 	disagreedAt time.Time
-	unsaved     bool // it has let its time pass without so much as a save, which is nobody else's doing
-	lapsed      bool // as a custodian
-	news        int  // of the count, those since the last checkpoint
+	unsavedAt   time.Time // when it let its time pass without so much as a save, which is nobody else's doing
+	lapsed      bool      // as a custodian
+	news        int       // of the count, those since the last checkpoint
 }
 
 // weight puts faults since the last checkpoint before all older ones, so that of three keys each pair is soon tried.
@@ -74,7 +74,7 @@ func (s *stage) canReplay(p *Peer, step uint64) bool {
 
 // isCandidate reports whether a peer has a computation of the step that its sketches allow, or can make one.
 func (s *stage) isCandidate(p *Peer, step uint64) bool {
-	if p.Archive && s.isOpposed(p, step) {
+	if p.Archive && s.isOpposed(p, step) || p.leavesInDoubt() && s.isTriedOut(p) {
 		return false
 	}
 	if save := s.saveOf(p, step); save != nil {
@@ -82,7 +82,18 @@ func (s *stage) isCandidate(p *Peer, step uint64) bool {
 	}
 	isThere := p.Computes && s.hasState(p) && p.Trainer.Step == step
 	mayBeAsked := s.asked == nil || step != s.step || slices.Contains(s.asked, p.id()) // steps would wait for another's replay
-	return (isThere || s.canReplay(p, step)) && !p.Full && (p.Archive || mayBeAsked && !s.faults[p.id()].unsaved)
+	return (isThere || s.canReplay(p, step)) && !p.Full && (p.Archive || mayBeAsked && !s.isPassedOver(p.id()))
+}
+
+// leavesInDoubt reports whether a peer will never replay. Its save is tried against both other savers', and never believed alone.
+func (p *Peer) leavesInDoubt() bool { return p.Parting && p.InDoubt }
+
+func (s *stage) isTriedOut(p *Peer) bool { return s.faults[p.id()].news >= enoughToAgree-1 }
+
+// isPassedOver reports whether a key has failed to save. While the run rests no later step gives it a chance, so it is asked again in time.
+func (s *stage) isPassedOver(id uint64) bool {
+	f := s.faults[id]
+	return !f.unsavedAt.IsZero() && (s.viewedAt.Sub(f.unsavedAt) < s.patience()<<min(f.count, mostDoublings) || !s.rests(s.viewedAt))
 }
 
 // sharedSketch is that which several members have shown of the state after a step, or nil. One member's own
@@ -119,14 +130,26 @@ func (s *stage) teams(step uint64) (teams []team) {
 			lastResort = append(lastResort, team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE})
 		}
 	}
-	if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
+	if moved := s.movedWith(step); len(members) == 1 && moved != nil {
+		teams = append(teams, team{moved.id(), members[0].id(), pb.Checkpoint_BASIS_TWO_KEYS})
+	} else if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))
-	} else if len(members) == 1 && s.hasTrained(members[0], step) || s.hasStandIn(members, step) {
+	} else if len(members) == 1 && !members[0].leavesInDoubt() && (s.hasTrained(members[0], step) || s.hasStandIn(members, step)) {
 		teams = append(teams, s.alone(members[0], step))
 	}
 	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
 	slices.SortStableFunc(teams, func(a, b team) int { return cmp.Compare(faults(a), faults(b)) })
 	return slices.DeleteFunc(append(teams, lastResort...), func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
+}
+
+// movedWith is a member of a step that has saved it and is now elsewhere, or nil. It cannot replay, so it has one try.
+func (s *stage) movedWith(step uint64) *Peer {
+	for _, p := range s.stock {
+		if p.Stage != int(s.index) && s.saveOf(p, step) != nil && s.hasTrained(p, step) && s.isCandidate(p, step) && s.faults[p.id()].news == 0 {
+			return p
+		}
+	}
+	return nil
 }
 
 // hasTrained is true of anybody in a rollback, which has no members.
@@ -187,7 +210,7 @@ func (s *stage) hasCompany(now time.Time, id uint64) bool {
 		if !isHeard {
 			at = s.bornAt
 		}
-		return other != id && !s.faults[other].unsaved && now.Sub(at) < goneAfter
+		return other != id && !s.isPassedOver(other) && now.Sub(at) < goneAfter
 	})
 }
 

@@ -238,10 +238,15 @@ func (s *stage) disagreeing() []string {
 	return s.namesOf(func(f fault) bool { return f.disagreedIn != 0 })
 }
 
-// namesOf lists keys by their faults since the newest checkpoint.
+// isRecent reports whether a fault is from after the newest checkpoint, or of its very state while that is not settled.
+func (s *stage) isRecent(f fault) bool {
+	return f.news > 0 || !s.newest().GetSettled() && f.step >= s.newest().GetStep()
+}
+
+// namesOf lists keys by their recent faults.
 func (s *stage) namesOf(is func(fault) bool) (names []string) {
 	for _, f := range s.faults {
-		if is(f) && f.news > 0 {
+		if is(f) && s.isRecent(f) {
 			names = append(names, f.name)
 		}
 	}

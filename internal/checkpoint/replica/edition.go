@@ -195,7 +195,7 @@ func (r *Replica) isRepeating(step uint64) bool {
 func (r *Replica) endHandover() {
 	e := &r.editions
 	if e.repeated != nil {
-		r.shelf.Drop(e.repeated)
+		r.shelf.Discard(e.repeated)
 	}
 	e.handover, e.savedFor, e.repeated = nil, 0, nil
 }

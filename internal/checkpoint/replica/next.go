@@ -67,7 +67,7 @@ type journey struct {
 	file *shelf.Item
 	// resumeAt is the step that it has given up for a replay.
 	resumeAt uint64
-	// isAgain says that nothing was wrong with that state.
+	// isAgain says that it computes those steps once more, and from no save of the first computation.
 	isAgain    bool
 	stuckSince time.Time
 	// isWithheld says that its state is wrong, and it waits for another.
@@ -265,7 +265,7 @@ func (r *Replica) Loaded(leg Leg) {
 	if leg.why != none && leg.why != again || r.duty.isStranded && leg.File != nil && isSound(leg.File.Named) {
 		r.duty.owed, r.duty.isStranded = errand{}, false
 	}
-	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.Again, false, 0
+	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.why == again, false, 0
 	r.takeOver(leg, before)
 	at := &pb.Position{Stage: r.goal().Stage, Step: step}
 	r.noteMove(at)

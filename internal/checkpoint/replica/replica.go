@@ -178,7 +178,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost || r.duty.isStranded && !r.isArchive, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
-		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.ifPresent(r.footing.GetUnauditedStep()), InDoubt: len(r.duty.unlike) > 0 || r.duty.isStranded,
+		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.ifPresent(r.footing.GetUnauditedStep()), InDoubt: len(r.duty.unlike) > 0 || r.isStranded(),
 		Unattended: now.Sub(r.heardAt) > r.patience(),
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
@@ -187,11 +187,14 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		r.testify(standing)
 	}
 	r.shelf.Report(now, standing)
+	if standing.Parting || r.shelf.Advice().GetCustodian() && (standing.Stuck || standing.Lacking) {
+		standing.Results = r.shelf.Synced()
+	}
 	hasNotAsked := o.FirstWeightsReply == nil && r.shelf.IsBare() && r.shelf.Reach(0, 1) > 0
 	if (standing.MakesFirst || hasNotAsked) && r.shelf.Floor() == 0 && !r.isArchive { // it needs no file to begin with
 		standing.Spans = append(standing.Spans, r.shelf.Span(0, math.MaxUint64))
 	}
-	for _, item := range r.saves() {
+	for _, item := range append(r.saves(), r.shelf.FormerSaves()...) {
 		standing.Saves = append(standing.Saves, item.Save)
 	}
 	return standing

@@ -177,7 +177,7 @@ func (r *Replica) AddSaved(of Computation, item *shelf.Item, sketch *pb.Sketch) 
 	isLast := isOfStage && d.brought(item.Step)
 	switch first := r.shelf.Saved(item.Stage, item.Step); {
 	case of < l.soundFrom && item.Step > 0:
-		r.shelf.Drop(item)
+		r.shelf.Discard(item)
 	case isOfStage && of == l.number && item.Step == r.editions.savedFor && item.Step > 0 && r.isRepeating(item.Step) && r.editions.repeated == nil:
 		r.editions.repeated = item
 	case first == nil || item.Step == 0:
@@ -193,7 +193,7 @@ func (r *Replica) AddSaved(of Computation, item *shelf.Item, sketch *pb.Sketch) 
 			d.owed = errand{}
 		}
 	default:
-		r.shelf.Drop(item)
+		r.shelf.Discard(item)
 	}
 }
 
@@ -219,7 +219,7 @@ func (d *duty) files(r *Replica) (files []*shelf.Item) {
 
 func (r *Replica) forgetSecond() {
 	if d := &r.duty; d.second != nil {
-		r.shelf.Drop(d.second)
+		r.shelf.Discard(d.second)
 		d.second = nil
 	}
 }

@@ -107,7 +107,7 @@ func TestAMovedPeerKeepsItsOldStagesFilesUntilThatStagesFloorPassesThem(t *testi
 	r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: 1, Step: 40}, Floors: []uint64{3, 32}, ReplacedBelow: []uint64{4, 33}})
 	r.wait(3 * time.Second)
 	r.wantStates(3)
-	if s := r.standing(); len(s.Saves) > 0 || len(s.Spans) > 0 {
+	if s := r.standing(); len(s.Saves) != 1 || s.Saves[0].Snapshot.Stage != 0 || len(s.Spans) > 0 {
 		t.Errorf("it reports %v for its new stage", s)
 	}
 }

@@ -171,7 +171,7 @@ func (s *Shelf) Add(added *Item, save *pb.Save) {
 	added.copy.EndSync(true)
 	switch twin := s.find(added.Snapshot); {
 	case twin == nil:
-	case twin.isKept():
+	case twin.isKept() && !twin.isWrong():
 		twin.Save = cmp.Or(twin.Save, added.Save)
 		s.Drop(added)
 		return
@@ -219,6 +219,15 @@ func (s *Shelf) Drop(item *Item) {
 	item.dropped = true
 }
 
+// Discard takes a save that is not to count as one. It stays if it is this disk's only copy of a checkpoint's bytes.
+func (s *Shelf) Discard(save *Item) {
+	if save.Result() != nil && slices.ContainsFunc(s.named(), func(n *pb.Named) bool { return checkpoint.Same(n.GetSource().GetSnapshot(), save.Snapshot) }) {
+		s.Add(save, nil)
+	} else {
+		s.Drop(save)
+	}
+}
+
 // Disown forgets that the trainer has computed its stage's states, as it goes back to a checkpoint's file of a step,
 // so those that nothing names go. The fault may be older than that step, so only bytes that anybody may load stay its own.
 func (s *Shelf) Disown(step uint64, file *Item) {
@@ -260,6 +269,11 @@ func (s *Shelf) Saves() []*Item {
 	return s.statesThat(func(i *Item) bool { return i.Save != nil && i.isKept() && s.isPresent(i) })
 }
 
+// FormerSaves lists those of the stages that the peer has been moved from.
+func (s *Shelf) FormerSaves() []*Item {
+	return s.statesThat(func(i *Item) bool { return i.Save != nil && i.isKept() && i.Step > 0 && !s.isOfStage(i) })
+}
+
 // States lists all states, whole or not.
 func (s *Shelf) States() []*Item { return slices.Clone(s.states) }
 
@@ -280,7 +294,7 @@ func (s *Shelf) isPresent(i *Item) bool { return s.isOfStage(i) && !s.Rollbacks(
 
 // Report says what the disk has.
 func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
-	standing.Full, standing.HasResults = now.Before(s.fullUntil), len(s.results) > 0 || s.member.KeepsAny()
+	standing.Full = now.Before(s.fullUntil)
 	s.back.report(standing)
 	if s.advice.GetCustodian() {
 		standing.Lacking = !s.FailedAt(s.NewestStep(), s.advice.Goal.Step, false).IsZero()
@@ -300,6 +314,18 @@ func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
 	if s.advice.GetHeldBack() != nil {
 		standing.HeldBack = s.Span(s.custodyFrom(), s.Floor())
 	}
+}
+
+// Synced lists the results on this disk, the newest first.
+func (s *Shelf) Synced() []*pb.Standing_Result {
+	all := s.member.Synced()
+	for _, item := range s.Results() {
+		if r := item.Result(); r != nil && r.OnDisk {
+			all = append(all, &pb.Standing_Result{Step: item.Step, ShortDigest: vector.Digest(item.Digest).Short()})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *pb.Standing_Result) int { return cmp.Compare(b.Step, a.Step) })
+	return all
 }
 
 func (s *Shelf) heldCheckpoints() []*Item {

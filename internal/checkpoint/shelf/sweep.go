@@ -82,7 +82,7 @@ func (s *Shelf) spareStates(now time.Time) (spare []*Item) {
 			spare = append(spare, item)
 		case item.Step == 0, !s.isOfStage(item), item.Named != nil && item.Step > s.NewestStep(): // this advice cannot tell
 		case item.Step == s.advice.GetAppointment().GetStep() && !item.isWrong(): // a record may be about to count on it
-		case item.Save != nil && room > 0 && !s.isSuperseded(item):
+		case (item.Save != nil || item.Step == s.advice.GetAppointment().GetStep()) && room > 0 && !s.isSuperseded(item): // or to name it
 			room--
 		default:
 			spare = append(spare, item)

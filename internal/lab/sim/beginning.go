@@ -43,6 +43,7 @@ func (w *world) firstModel(stage uint32) model {
 func (t *trainer) initialise(leg replica.Leg) {
 	p, w := t.peer, t.peer.w
 	w.judge.checkGivenUp(p, t.model, w.firstModel(leg.At.Stage))
+	t.unchangedSince = nil
 	t.replica.Loaded(leg)
 	if !leg.Save {
 		w.say(p.name, "makes the state of stage %d before step 1", leg.At.Stage)

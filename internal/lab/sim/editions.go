@@ -54,6 +54,23 @@ func (w *world) watchHalt() {
 	}
 }
 
+// isHaltHopeless reports whether a stage lacks all that `status` says its checkpoint takes: a member of the last step,
+// two other trainers, or the archive's script. So it does if its only trainer is disputed by a key that has gone.
+func (w *world) isHaltHopeless(t *term) bool {
+	if w.controls.GetComing() == nil || w.archiveComputes() {
+		return false
+	}
+	for index, shown := range t.conductor.Glance(t.clock()).GetArchive().GetStages() {
+		stage := uint32(index)
+		crew, members := w.crew(stage), w.ledger.receipt(int(stage), w.judge.lastChange(stage)).GetMembers()
+		isIt, isAnother := func(m *pb.Receipt_Member) bool { return m.Id == crew[0].id }, func(name string) bool { return name != crew[0].name }
+		if len(crew) == 1 && (len(members) > 0 && !slices.ContainsFunc(members, isIt) || slices.ContainsFunc(shown.Disagreeing, isAnother)) {
+			return true
+		}
+	}
+	return false
+}
+
 // beginEdition does what package coordinator does.
 func (w *world) beginEdition(t *term) {
 	w.watchHalt()
@@ -119,6 +136,9 @@ func (j *judge) checkBoundary(edition *pb.Edition, stage uint32) {
 
 // checkEdition holds that only a trainer of a step's edition counts in it, or applies its result.
 func (j *judge) checkEdition(name string, trainers *pb.Edition, r *pb.Receipt) {
+	if present := j.w.controls.GetEdition(); r.Aborted == "" && r.Step >= present.GetFirstStep() && r.Edition.GetNumber() != present.GetNumber() {
+		j.violate(plansInOrder, "step %d is of edition %d, though edition %d has begun with step %d", r.Step, r.Edition.GetNumber(), present.GetNumber(), present.GetFirstStep())
+	}
 	if r.Aborted == "" && trainers.GetNumber() != r.Edition.GetNumber() {
 		j.violate(onlyResults, "%s takes step %d of edition %d with the code of edition %d", name, r.Step, r.Edition.GetNumber(), trainers.GetNumber())
 	}

@@ -7,7 +7,6 @@ import (
 )
 
 func TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone(t *testing.T) {
-	testkit.KnownBug(t, "seeds-with-states-fail", "alone is believed for step 1, though p1 has trained beside it")
 	if v := Run(530029703, nil, States.AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
@@ -23,7 +22,6 @@ func TestAPipelineRegainsItsSpeedOnceItsLinksHave(t *testing.T) {
 
 func TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 6, not 8")
 	if v := Run(610004138, nil, States.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}

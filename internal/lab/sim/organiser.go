@@ -39,6 +39,9 @@ func (w *world) attend(t *term) {
 	case w.isEnding:
 	case len(losses) > 0:
 		w.giveUp(losses)
+	case w.now > w.calmAt+2*w.deadline() && w.isHaltHopeless(t):
+		w.say("world", "the organiser calls the edition off")
+		w.controls, w.haltStep = controls.Change{BackTo: new(w.controls.GetEdition().GetNumber())}.After(w.controls), 0
 	case len(w.rewindsAt) > 0 && w.rewindsAt[0] < w.now && w.now < w.calmAt:
 		w.rewindsAt = w.rewindsAt[1:]
 		stage := uint32(w.IntN(int(w.settings.Stages)))

@@ -104,7 +104,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	keepComing: {
 		{"a stage's only member gets no checkpoint", []edit{
-			{inRegistrar + "team.go", "len(members) == 1 && s.hasTrained(members[0], step)", "false"},
+			{inRegistrar + "team.go", "s.hasTrained(members[0], step)", "false"},
 		}},
 	},
 	disksBounded: {

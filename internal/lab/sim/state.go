@@ -56,14 +56,14 @@ func (t *trainer) catchUp() bool {
 	}
 	switch leg.Move {
 	case replica.Wait:
-		return false
+		return leg.Request != nil && t.ask(leg.Request)
 	case replica.Train:
 		if leg.Save {
-			t.saveSoon()
+			t.saveSoon(t.model)
 		}
 		return !leg.Save || !t.isLast
 	case replica.Keep:
-		t.saveSoon()
+		t.saveSoon(t.model)
 		return false
 	case replica.GiveWay:
 		t.launch()
@@ -80,6 +80,7 @@ func (t *trainer) catchUp() bool {
 		}
 		t.model = w.judge.loads(p, t.model, leg.File.Snapshot, leg.File.File.(*file))
 		t.model.start = replica.StartOf(leg.File.Snapshot)
+		t.unchangedSince = nil
 		t.replica.Loaded(leg)
 	case replica.Apply:
 		var data []byte
@@ -110,22 +111,24 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	w.judge.applies(p, t.model, receipt, average)
 	w.judge.checkEdition(p.name, t.edition, receipt)
 	save, mayWait := t.replica.Told(p.clock(), receipt)
-	t.model = p.stepModel(t.model, receipt.Step, average)
-	switch at := t.model.at; {
-	case save && (mayWait || (w.isHeavy && p.archivist == nil && p.advice.GetAppointment().GetStep() != at.Step)):
+	if t.model = p.stepModel(t.model, receipt.Step, average); receipt.ChangesState() {
+		t.unchangedSince = t.model.at
+	}
+	switch m := t.model; {
+	case save && (mayWait || (w.isHeavy && p.archivist == nil && p.advice.GetAppointment().GetStep() != m.at.Step)):
 		p.soon(restsAfter, func() {
-			if t.model.at == at {
-				t.saveSoon()
+			if t.unchangedSince == m.at {
+				t.saveSoon(m)
 			}
 		})
 	case save:
-		t.saveSoon()
+		t.saveSoon(m)
 	}
 }
 
 // saveSoon saves beside the trainer's work, one state after another. A restart loses what is under way.
-func (t *trainer) saveSoon() {
-	p, m, life, of := t.peer, t.model, t.life, t.replica.Saving(t.model.at.Step)
+func (t *trainer) saveSoon(m model) {
+	p, life, of := t.peer, t.life, t.replica.Saving(m.at.Step)
 	t.savedAt = max(t.savedAt, p.w.now+p.w.upTo(saveTakes), p.unsyncedUntil)
 	p.soon(t.savedAt-p.w.now, func() {
 		if t.life == life {

@@ -50,6 +50,8 @@ type trainer struct {
 	doubted  int           // the lineage that it had when its peer last heard of a disagreement of its own, or 0
 	edition  *pb.Edition   // nil until it has been launched
 	savedAt  time.Duration // when its last save is done
+	// unchangedSince is where its last update has brought it, unless it has loaded a state since. An abort cancels no save that waits.
+	unchangedSince *pb.Position
 	// isLast says that it has done its last step, and isDone that it has since been told that it is current.
 	isLast, isDone bool
 

@@ -39,6 +39,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Report.landmarks_us":        {most: 64},
 	"Standing.saved":             {most: 256},
 	"Standing.saves":             {most: 64},
+	"Standing.results":           {most: 2048},
 	"Standing.spans":             {most: 256},
 	"Estimate.paths":             {most: 256},
 	"OutcomeRequest.seen":        {most: mostStages},

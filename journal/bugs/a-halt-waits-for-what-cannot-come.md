@@ -1,0 +1,14 @@
+# A halt waited for good for a checkpoint that nobody was asked for, or that nobody could better
+
+**Fixed.** HANG
+
+**Found by** the simulator: `ties` 7074 and 703003948 with `--heavy --ahead --editions`.
+
+**Causes.** A key that had once failed to save was passed over until the next checkpoint, even if it was its stage's only member.
+And where two lone members had each computed once, the one that could replay was waited for, though the other's failure kept the record from being bettered.
+
+**Fix.** While the run rests, such a key is asked again after a time that doubles. Whether a second computation is to be had is asked of the whole pipeline.
+
+**Tests.** Both seeds.
+
+**Cost.** In a run that rests, a key that never saves delays a lone member's checkpoint again now and then.
