@@ -10,6 +10,7 @@
 
 **Fix.** A folder without `edition-files` is an older release's. If a script has run there, its `model-files` go only with the newest edition that its receipts name.
 `export` works that out by reading. The archive writes it into `model-files.edition` at its first start, before the run goes on.
+At first that refused the exports of a trainer of one's own, whose states name no edition. The label now holds only for the wrappers' states.
 To move the files was not built: `export` must not write, and a person's own files among them would be lost once the script had listed its own.
 
 **Tests.** `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles`, `TestOnlyAnOlderScriptsFilesAreKeptToTheirEdition`.

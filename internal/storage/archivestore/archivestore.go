@@ -25,6 +25,8 @@ const (
 type Store struct {
 	Dir  string
 	home string // the archive's own folder, if this is one that is set aside
+	// Only the PyTorch wrappers name a state's edition, and only they have ever written among the Companions.
+	isOfOwnTrainer bool
 }
 
 func (s Store) store(name string) checkpointstore.Store {

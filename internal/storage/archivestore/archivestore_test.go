@@ -20,7 +20,8 @@ import (
 type archive struct {
 	*testing.T
 	archivestore.Store
-	choice archivestore.Choice
+	choice       archivestore.Choice
+	isOwnTrainer bool
 }
 
 func newArchive(t *testing.T) archive {
@@ -46,6 +47,9 @@ func (a archive) name(file *checkpointstore.File, basis pb.Checkpoint_Basis) {
 // saveUnnamed stores a state in which each tensor's bytes say where it comes from.
 func (a archive) saveUnnamed(stage uint32, step uint64, names ...string) *checkpointstore.File {
 	state := safetensors.File{Metadata: map[string]string{"optimizer": fmt.Sprint("of ", stage), agreement.NotesKey: "{}"}}
+	if a.isOwnTrainer {
+		state.Metadata = nil
+	}
 	for _, name := range names {
 		data := fmt.Sprint(stage, "@", step)
 		state.Tensors = append(state.Tensors, safetensors.Tensor{
@@ -324,4 +328,18 @@ func TestAFileThatTheFirstReleaseHadYetToFetchIsNoDamage(t *testing.T) {
 			t.Error("a checkpoint's emptied file is passed over")
 		}
 	}
+}
+
+func TestAnUpgradeKeepsThePersonsFilesForATrainerThatNamesNoEdition(t *testing.T) {
+	a, to := newArchive(t), t.TempDir()
+	a.isOwnTrainer = true
+	a.save(0, 4, "a")
+	a.save(1, 4, "b")
+	testkit.Check(t, a.Receipts().Put(&pb.Receipt{Step: 4, Edition: &pb.Edition{Number: 1}}))
+	testkit.Check(t, os.Mkdir(a.ScriptDir(0), 0o700))
+	testkit.Check(t, os.Mkdir(a.Companions(), 0o700))
+	testkit.Check(t, os.WriteFile(filepath.Join(a.Companions(), "config"), nil, 0o600))
+	_, err := a.export(to)
+	testkit.Check(t, err)
+	testkit.Must(os.Stat(filepath.Join(to, "config")))
 }

@@ -33,6 +33,9 @@ func (s Store) labelPath() string { return s.Companions() + ".edition" }
 
 // label is empty if the Companions are a person's. An older release's script wrote its own there, over those of each earlier edition.
 func (s Store) label() (string, error) {
+	if s.isOfOwnTrainer {
+		return "", nil
+	}
 	if label, err := os.ReadFile(s.labelPath()); !errors.Is(err, fs.ErrNotExist) {
 		return string(label), err
 	}

@@ -46,7 +46,9 @@ func (m Model) export(dir string, names ...string) error {
 		}
 	}
 	files := map[string]safetensors.File{ModelFile: weights, OptimizerFile: training}
-	edition, named := editionOf(training.Metadata[ofStage(0, "optimizer")]), m.Stages[0].named
+	metadata := training.Metadata[ofStage(0, "optimizer")]
+	edition, named := editionOf(metadata), m.Stages[0].named
+	m.store.isOfOwnTrainer = metadata == ""
 	companions, err := m.store.companionsOf(edition, named)
 	if err != nil {
 		return err
