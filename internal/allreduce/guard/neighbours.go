@@ -15,22 +15,16 @@ type Sighting struct {
 	Witness uint64
 }
 
-// microbatchesOf goes by the side that has seen more, as witnesses may have died or may keep silent. Of that, sure is
-// what no one of them can have made up.
-func microbatchesOf(p Peer) (seen, sure float64) {
-	for _, backward := range []bool{false, true} {
-		var all, largest, second float64
-		for _, s := range p.Sightings {
-			if count := float64(s.Microbatches); s.Backward == backward {
-				all, largest, second = all+count, max(largest, count), max(second, min(largest, count))
-			}
-		}
-		seen, sure = max(seen, all), max(sure, all-largest+min(largest, second+1))
+// microbatchesSeen goes by the side that has seen more, as witnesses may have died or may keep silent.
+func microbatchesSeen(p Peer) float64 {
+	seen := map[bool]float64{}
+	for _, s := range p.Sightings {
+		seen[s.Backward] += float64(s.Microbatches)
 	}
-	return seen, sure
+	return max(seen[false], seen[true])
 }
 
-// weightPerMicrobatch is 0 unless most members have been seen at work.
+// weightPerMicrobatch is 0 unless most members have been seen at work. It goes by their own counts, so that each key has one voice.
 func (s *Step) weightPerMicrobatch(peers []Peer) float64 {
 	var worths []float64
 	members := 0
@@ -38,8 +32,8 @@ func (s *Step) weightPerMicrobatch(peers []Peer) float64 {
 		if p.contributes() {
 			members++
 		}
-		if _, sure := microbatchesOf(p); p.contributes() && sure > 0 {
-			worths = append(worths, p.Weight/sure)
+		if p.contributes() && p.Microbatches > 0 && microbatchesSeen(p) > 0 {
+			worths = append(worths, p.Weight/float64(p.Microbatches))
 		}
 	}
 	if 2*len(worths) <= members {

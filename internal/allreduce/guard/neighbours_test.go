@@ -13,7 +13,7 @@ import (
 func pipe(step uint64, last *pb.Guard, size func(sender, witness int) float64, weights ...float64) *pb.Guard {
 	peers := make([]guard.Peer, 4)
 	for sender := range peers {
-		peers[sender] = guard.Peer{ID: uint64(sender + 1), IsMember: true, Weight: 6, Norm: 1}
+		peers[sender] = guard.Peer{ID: uint64(sender + 1), IsMember: true, Weight: 6, Norm: 1, Microbatches: 6}
 		if sender < len(weights) {
 			peers[sender].Weight = weights[sender]
 		}
@@ -109,10 +109,10 @@ func TestTheLimitFollowsSizesThatAllHave(t *testing.T) {
 func TestAWitnessThatMakesUpMicrobatchesRaisesNoAlarm(t *testing.T) {
 	peers := make([]guard.Peer, 4)
 	for seat := range peers {
-		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 2, Norm: 1}
+		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 2, Norm: 1, Microbatches: 2}
 		peers[seat].Sightings = counts(1, 1, 1e9)
 	}
-	peers[0].Weight, peers[0].Sightings = 50, counts(25, 25)
+	peers[0].Weight, peers[0].Microbatches, peers[0].Sightings = 50, 50, counts(25, 25)
 	if ids := alarmed(closed(200, after(10, nil, all(2)), peers)); ids != nil {
 		t.Errorf("%v have alarms", ids)
 	}
@@ -131,10 +131,21 @@ func TestAWeightIsForTheMicrobatchesThatNeighboursHaveSeen(t *testing.T) {
 	}
 }
 
+func TestAFalseWeightShowsThoughEachMemberHasOneNeighbour(t *testing.T) {
+	peers := make([]guard.Peer, 4)
+	for seat := range peers {
+		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 16, Norm: 1, Microbatches: 16, Sightings: counts(16)}
+	}
+	peers[0].Weight *= 50
+	if ids := alarmed(closed(200, after(10, nil, all(2)), peers)); !slices.Equal(ids, []uint64{1}) {
+		t.Errorf("%v have alarms", ids)
+	}
+}
+
 func TestANewcomerHasTheWeightOfItsMicrobatches(t *testing.T) {
 	peers := []guard.Peer{
-		{ID: 1, IsMember: true, Weight: 1, Norm: 1, Sightings: counts(1)},
-		{ID: 9, IsMember: true, Weight: 99, Norm: 0.3, Sightings: counts(50, 49)},
+		{ID: 1, IsMember: true, Weight: 1, Norm: 1, Microbatches: 1, Sightings: counts(1)},
+		{ID: 9, IsMember: true, Weight: 99, Norm: 0.3, Microbatches: 99, Sightings: counts(50, 49)},
 	}
 	if ids := alarmed(closed(200, after(10, nil, all(2)), peers)); ids != nil {
 		t.Errorf("%v have alarms", ids)

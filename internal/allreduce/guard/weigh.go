@@ -139,8 +139,8 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	borne, leeway := borneEnergy+2*w.agreement*p.Weight/w.weight, 2*(tolerated-math.Log(wildFactor))
 	isBorne := energy <= math.Log(borne)+leeway
 	most, isOdd := farWeight*float64(record.GetWeight()), p.Weight > farWeight*w.weight && (!isBorne || energy/2 < -tolerated)
-	if seen, _ := microbatchesOf(p); w.perMicrobatch > 0 {
-		most = farFromSeen * w.perMicrobatch * (seen + 1) // one may be on its way
+	if w.perMicrobatch > 0 {
+		most = farFromSeen * w.perMicrobatch * (microbatchesSeen(p) + 1) // one may be on its way
 		isOdd, isBorne = p.Weight > most, energy <= math.Log(borneEnergy)+leeway
 	}
 	if found.isOdd = isOdd || found.logSize > tolerated; !isBorne && most > 0 && p.Weight > most {

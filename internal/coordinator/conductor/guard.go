@@ -35,6 +35,7 @@ func (s *stage) guarded() []guard.Peer {
 		if !seat.guest {
 			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.shift())
 			peers[i].IsIdle = seat.shift().GetLoad().GetTaken() == 0 && seat.shift().GetSightings() == nil
+			peers[i].Microbatches = max(len(seat.sum().GetBackward()), len(seat.sum().GetLosses()))
 		}
 	}
 	s.adoptRecords()
