@@ -18,7 +18,7 @@ work:
 faults:
   - {round: 6, at: pipeline, do: misbehave, with: scale, who: home-0}
   - {round: 7, at: pipeline, do: misbehave, with: weight, who: home-1}
-  - {round: 9, at: pipeline, do: misbehave, with: owner, who: largest-owner}
+  - {round: 9, at: pipeline, do: misbehave, with: owner, who: uni-0}
   - {round: 10, at: pipeline, do: misbehave, with: activations, who: home-2}
   - {round: 11, do: kill, who: home-0, for_s: 1}
   - {round: 12, do: kill, who: archive, for_s: 2}

@@ -18,8 +18,8 @@ var onlyAborts = regexp.MustCompile(`error: \d+ of \d+ rounds did not commit; se
 func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
-	// The planner would rest peers whose links read low on a busy machine, and one that rests cannot misbehave.
-	printed, err := labRun(t, "bad-volunteers-16.yaml", out, "--placement", "random").CombinedOutput()
+	// A peer whose link reads low on a busy machine would be rested, or own no slice, and so could not misbehave.
+	printed, err := labRun(t, "bad-volunteers-16.yaml", out, "--placement", "random", "--slices", "equal").CombinedOutput()
 	if !onlyAborts.Match(printed) {
 		mustHavePassed(t, printed, err)
 	}
