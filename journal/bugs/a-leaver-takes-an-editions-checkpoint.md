@@ -2,9 +2,9 @@
 
 **Fixed.** LOSS
 
-**Found by** a model reading the code.
+**Found by** a model reading the code, and one testing from outside.
 
-**How it showed.** In a scripted swarm without an archive it was let go, so the edition could no longer have been rewound.
+**How it showed.** Without an archive, its three holders left within 3 s, though three others stayed. The edition could no longer be rewound.
 
 **Cause.** A leaver answered only for the newest checkpoint.
 

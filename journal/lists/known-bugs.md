@@ -15,9 +15,9 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K9 | fixed | [Without an archive, a stage's steps went with its few workers](../bugs/resting-peers-keep-no-copy.md) |  |
 | K10 | fixed | [A replaced custodian deleted a copy on which a checkpoint counted](../bugs/a-replaced-custodian-deletes-a-counted-copy.md) |  |
 | K11 | fixed | [A checkpoint was written one disk short](../bugs/a-checkpoint-is-written-one-disk-short.md) |  |
-| K12 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
-| K13 | open | [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep`, `TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep` |
-| K14 | partly fixed | [`export` succeeded with another model than the one asked for](../bugs/export-succeeds-with-another-model.md); [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep`, `TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep` |
+| K12 | fixed | [Two of the simulator's ends lacked their checkpoint by its own fault](../bugs/the-simulators-trainer-dropped-a-save.md) |  |
+| K13 | partly fixed | [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` |
+| K14 | partly fixed | [`export` succeeded with another model than the one asked for](../bugs/export-succeeds-with-another-model.md); [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` |
 | K15 | fixed | [A replay through a rotten result cost the live state](../bugs/a-replay-costs-the-live-state.md) |  |
 | K16 | fixed | [A pipeline rolled back to a state that no disk had synced the way to](../bugs/replayed-results-are-not-synced.md) |  |
 | K17 | fixed | [`peer`, `archive` and `export` deleted the user's own files](../bugs/foreign-files-deleted.md) |  |
@@ -33,7 +33,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K27 | open | [A lone member with bad memory commits a wrong digest](../bugs/lone-member-wrong-digest.md) | `TestALoneMembersWrongDigestIsNotCommitted` |
 | K28 | partly fixed | [A replica that hands in alone is believed](../bugs/lone-replica-is-believed.md) | `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut` |
 | K29 | open | [A mishap within the tolerance passes for rounding](../bugs/small-mishap-passes-for-rounding.md) | `TestAMishapWithinTheToleranceIsRefused` |
-| K30 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
+| K30 | fixed | [One key was believed alone, though a member that had been moved had saved the step](../bugs/a-moved-members-save-was-ignored.md) |  |
 | K31 | fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) |  |
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
@@ -57,11 +57,11 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K51 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestHalfOfTheVotersCannotCommitAResultThatIsNotFinite` |
 | K52 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestTwoNeighboursFrameNobody` |
 | K53 | open | [One invite makes many keys](../bugs/one-invite-makes-many-keys.md) | `TestABannedMachineCannotReturnWithANewKey` |
-| K54 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
-| K55 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
-| K56 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
+| K54 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | `TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes` |
+| K55 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | `TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes` |
+| K56 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | `TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes` |
 | K57 | open | [The first trainer picks the values of a new head](../bugs/first-trainer-picks-other-new-tensors.md) | `test_the_first_trainer_does_not_choose_the_values_of_new_adapters` |
-| K58 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
+| K58 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | `TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes` |
 | K59 | open | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) | `TestAMemberWhoseDownloadNeverEndsAbortsNoStep` |
 | K60 | partly fixed | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestOneOfTwoMembersCannotAbortEveryStep` |
 | K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestAPeerThatClaimsGreatSpeedSwallowsNothing` |
@@ -75,8 +75,8 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K69 | open | [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](../bugs/a-lone-coordinator-waits-for-the-organiser.md) | `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` |
 | K70 | open | [A stage whose last steps are lost with all their holders waits for the organiser](../bugs/a-wiped-stage-waits-for-the-organiser.md) | `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` |
 | K71 | fixed | [`restore` asked nothing beside a live run, and made a run of three one of one](../bugs/a-restore-stops-the-live-run.md) |  |
-| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
-| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
+| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` |
+| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` |
 | K74 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K75 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K76 | open | [Nobody can replay the steps of an earlier edition that had no published code](../bugs/own-scripts-cannot-replay-across-an-edition.md) | `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` |
@@ -87,7 +87,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K81 | open | [bfloat16 replicas with unlike kernels agree for only 16 steps](../bugs/bfloat16-replicas-part.md) | no test |
 | K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
 | K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |
-| K84 | open | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestARunBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
+| K84 | partly fixed | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestAPipelineBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
 | K85 | open | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | no test |
 | K86 | fixed | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) |  |
 | K87 | open | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | `TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen` |
@@ -126,7 +126,6 @@ The proofs and later finds that are not fixed.
 | Journal | Marked test |
 | --- | --- |
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
-| [A late save passes for a lone member's second computation](../bugs/a-late-save-passes-for-a-second-computation.md) | `TestASaveThatWasPutOffIsNoSecondComputation` |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
 | [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
@@ -136,5 +135,5 @@ The proofs and later finds that are not fixed.
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
-| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | no test |
+| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [Peers that died in earlier steps still vote](../bugs/the-long-dead-still-vote.md) | `TestTheDeadOfEarlierStepsAbortNoLaterOne` |

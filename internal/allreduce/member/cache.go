@@ -192,9 +192,14 @@ func (m *Member) FindOwn(step uint64, digest []byte) *Result {
 	return nil
 }
 
-// KeepsAny reports whether some result of its own steps, in this life or an earlier one, is on its disk.
-func (m *Member) KeepsAny() bool {
-	return slices.ContainsFunc(m.cache.results, func(r *Result) bool { return r.OnDisk })
+// Synced lists the results of its own steps, in this life or an earlier one, that are on its disk.
+func (m *Member) Synced() (all []*pb.Standing_Result) {
+	for _, r := range m.cache.results {
+		if r.OnDisk {
+			all = append(all, &pb.Standing_Result{Step: r.step, ShortDigest: r.digest.Short()})
+		}
+	}
+	return all
 }
 
 // Has is Find for the name that a vector, or an index, has on the wire.

@@ -35,8 +35,18 @@ func (s *stage) isDisputed(step uint64) bool {
 	return slices.ContainsFunc(s.receipts[step+1].GetTie(), func(party *pb.Volunteer) bool {
 		p := find(s.peers, party.Id)
 		hasWon := s.decided() > step+1 && len(s.last.GetTie()) == 0
-		return p != nil && p.Archive && p.Computes && !hasWon && (s.saveOf(p, step) == nil || len(s.shownBy(step)) == 0 || s.isOpposed(p, step))
+		return p != nil && p.Archive && p.Computes && !hasWon && !s.isBorneOut(p, step)
 	})
+}
+
+// isBorneOut takes a newcomer's like save once no member is left to show a state.
+func (s *stage) isBorneOut(archive *Peer, step uint64) bool {
+	own := s.saveOf(archive, step)
+	isLike := func(p *Peer) bool {
+		theirs := s.saveOf(p, step).GetSketch()
+		return !p.Archive && len(theirs.GetParts()) > 0 && !differ(own.Sketch, theirs)
+	}
+	return own != nil && !s.isOpposed(archive, step) && (len(s.shownBy(step)) > 0 || slices.ContainsFunc(s.peers, isLike))
 }
 
 func (s *stage) stands(objection *pb.Verdict) bool {

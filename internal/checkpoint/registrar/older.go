@@ -39,11 +39,19 @@ func (l *line) isArchivedWhole(step uint64) bool {
 // boundarySteps are those of the checkpoints on which the last editions began, in order.
 func (l *line) boundarySteps() (steps []uint64) {
 	for _, boundary := range l.view.Controls.GetBoundaries() {
-		if i, _ := slices.BinarySearchFunc(l.present, boundary+1, byStep); i > 0 {
-			steps = append(steps, l.present[i-1].Step)
+		if step := l.lastBefore(boundary + 1); step > 0 {
+			steps = append(steps, step)
 		}
 	}
 	return slices.Compact(steps)
+}
+
+// lastBefore is the step of the last checkpoint before a step, or 0.
+func (l *line) lastBefore(step uint64) uint64 {
+	if i, _ := slices.BinarySearchFunc(l.present, step, byStep); i > 0 {
+		return l.present[i-1].Step
+	}
+	return 0
 }
 
 // listBoundaries has the volunteers stand in for an archive. It takes two, as undoing an edition begins one more.

@@ -235,7 +235,7 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	if !s.isCandidate(author, s.step) || !s.isCandidate(checker, s.step) || (author == checker && !s.canReplay(author, s.step)) {
 		return false
 	}
-	if s.isDisputed(s.step) {
+	if s.isDisputed(s.step) && (theirs != nil || !author.Archive) {
 		return false
 	}
 	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {

@@ -104,9 +104,11 @@ func (l *line) weighWaysBack(now time.Time) (refusal string) {
 }
 
 // wayTo begins with the last checkpoint, up to a rewind's step, that somebody has and that anybody would be allowed to load. It may be nil.
+// It passes no checkpoint of an earlier edition, as the present script cannot replay the steps before that.
 func (s *stage) wayTo(w *pb.Waiver) *pb.Way {
+	least := s.lastBefore(min(w.ToStep+1, s.view.Controls.GetEdition().GetFirstStep()))
 	for _, step := range slices.Backward(s.heldSteps()) {
-		if step <= w.ToStep && (step == 0 || s.at(step).GetSettled() || w.Accepts && step == w.ToStep) {
+		if least <= step && step <= w.ToStep && (step == 0 || s.at(step).GetSettled() || w.Accepts && step == w.ToStep) {
 			return &pb.Way{Id: w.Id, From: s.fileAt(step), ToStep: w.ToStep}
 		}
 	}

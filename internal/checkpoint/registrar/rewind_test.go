@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +67,19 @@ func TestARewindIsRefusedIfNoStayingHolderHasTheWay(t *testing.T) {
 		if s.pass(3 * time.Second); s.Glance(0).Rewind.Refusal == "" || s.advice(s.peers[0]).WayBack != nil {
 			t.Errorf("if all %s, the answer is %v", why, s.Glance(0).Rewind)
 		}
+	}
+}
+
+func TestARewindIntoAnEarlierEditionIsRefusedIfItsCheckpointsFileHasGone(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.train(40)
+	for _, p := range s.peers {
+		p.Saved = slices.DeleteFunc(p.Saved, func(file *pb.Snapshot) bool { return file.Step == 32 })
+	}
+	s.askToRewind(32, 0)
+	s.proveWayBack()
+	s.controls.Edition = &pb.Edition{Number: 1, FirstStep: 39}
+	if s.pass(3 * time.Second); s.Glance(0).Rewind.Refusal == "" {
+		t.Errorf("it is to go by %v", s.advice(s.peers[0]).WayBack)
 	}
 }

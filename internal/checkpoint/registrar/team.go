@@ -113,12 +113,12 @@ func differ(a, b *pb.Sketch) bool {
 
 // teams lists those that could make the stage's file of a step, and would better what the ledger has. The best is first.
 func (s *stage) teams(step uint64) (teams []team) {
-	if s.isDisputed(step) {
-		return nil
-	}
+	isDisputed := s.isDisputed(step) // then only an archive is asked, and only for the save that may end it
 	var members []*Peer
 	var lastResort []team // an archive that has passed a lost result
-	for _, p := range those(s.peers, func(p *Peer) bool { return s.isCandidate(p, step) }) {
+	for _, p := range those(s.peers, func(p *Peer) bool {
+		return s.isCandidate(p, step) && (!isDisputed || p.Archive && s.saveOf(p, step) == nil)
+	}) {
 		switch {
 		case !p.Archive:
 			members = append(members, p)

@@ -249,7 +249,7 @@ func (r *Replica) Loaded(leg Leg) {
 	before := r.lineage
 	r.lineage = lineage{
 		number: before.number + 1, soundFrom: before.soundFrom,
-		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
+		loaded: leg.File, root: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
 		loadedIn: r.goal().Step, sketches: map[uint64]*pb.Sketch{}, isUnshown: leg.why == wrong,
 	}
 	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it

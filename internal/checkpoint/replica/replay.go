@@ -174,6 +174,15 @@ func (r *Replica) bases(e errand) []way {
 	})
 }
 
+// fromRoot lets an archive in doubt rule out a mishap since the file that it began with. An older one recurs, and it then objects.
+func (r *Replica) fromRoot(e errand) []way {
+	root := r.lineage.root
+	if !r.isArchive || e.why != wrong || root == nil || r.shelf.State(root.Snapshot) != root || root.Step > e.most {
+		return nil
+	}
+	return []way{{start: saved, step: root.Step, source: &pb.Source{Snapshot: root.Snapshot}}}
+}
+
 // prepare fetches all that an errand needs, up to the last state that it replaces, and then returns its first leg.
 // If that is not to be had, the trainer keeps what it has.
 func (r *Replica) prepare(now time.Time, e errand) Leg {
@@ -188,10 +197,14 @@ func (r *Replica) prepare(now time.Time, e errand) Leg {
 		return Leg{}
 	}
 	ways := r.bases(e)
+	isOpen := func(w way) bool { return r.shelf.FailedAt(w.step, upTo, false).IsZero() }
+	if !slices.ContainsFunc(ways, isOpen) {
+		ways = append(ways, r.fromRoot(e)...)
+	}
 	if len(ways) == 0 {
 		return r.abandon(e)
 	}
-	w := r.best(prefer(ways, func(w way) bool { return r.shelf.FailedAt(w.step, upTo, false).IsZero() }), upTo) // even if it is not an archive's own
+	w := r.best(prefer(ways, isOpen), upTo) // even if it is not an archive's own
 	leg, stateErr := r.load(now, w)
 	reached, resultErr := r.shelf.FetchResults(now, w.step, upTo)
 	if cmp.Or(stateErr, resultErr) == nil {

@@ -58,6 +58,8 @@ type lineage struct {
 	// loaded is the file that it came from, which stays until the trainer speaks again.
 	loaded   *shelf.Item
 	loadedAt uint64
+	// root is that file of an archive's, which stays while a checkpoint awaits its audit.
+	root *shelf.Item
 	// loadedIn is the last step that its stage had decided then.
 	loadedIn uint64
 	// gaveUpAt is how far the trainer had come before, and toldUpTo the last step whose outcome it has been given since.
@@ -162,7 +164,7 @@ func (r *Replica) pin(now time.Time) {
 	if now.Sub(r.heardAt) < pinnedFor {
 		after, files = r.journey.from, append(files, r.lineage.loaded, r.journey.file)
 		if len(r.unaudited()) > 0 { // it may have to rule out a mishap of its own
-			after = min(after, max(r.trainer.At.GetStep(), auditedSteps)-auditedSteps)
+			after, files = min(after, max(r.trainer.At.GetStep(), auditedSteps)-auditedSteps), append(files, r.lineage.root)
 		}
 	}
 	r.shelf.Pin(after, append(files, r.handedOver()...)...)

@@ -26,3 +26,27 @@ func TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep(t *testing.
 		t.Error(v)
 	}
 }
+
+func TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "seeds-with-states-fail", "the last checkpoint of stage 0 is of step")
+	if v := Run(706004606, nil, States).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", "no 2 rounds in a row have answered every peer; in round 3,")
+	if v := Run(706001131, nil, States.WithTarget().AsHeavy().WithEditions()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "seeds-with-states-fail", "no 2 rounds in a row have answered every peer; in round 11,")
+	if v := Run(706006308, nil, States.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}

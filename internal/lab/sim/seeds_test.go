@@ -57,6 +57,8 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"a replay's save is all that is left of a checkpoint":   {Disks.WithEditions(), 703003671},
 		"an abort follows a save that may wait":                 {Ties.AsHeavy().LookingAhead(), 703003930},
 		"only one of a halt's two lone members can replay":      {Ties.AsHeavy().LookingAhead().WithEditions(), 703003948},
+		"an archive errs on its way from an old save":           {States.WithTarget(), 610017705},
+		"an archive in a dispute has lost its save":             {States.WithTarget().WithEditions(), 706003112},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {
