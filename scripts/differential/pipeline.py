@@ -92,8 +92,9 @@ def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
     counted, sound = list[Pass](), {one.note["number"] for one in passes}
     for member in filter(lambda member: member["weight"], receipt["listed"]):
         own: dict[int, Pass] = {}
-        for one in passes:
-            if one.life.name == member["name"] and "gradient" in one.note:
+        lives = [one.life for one in passes if one.life.name == member["name"]]
+        for one in passes:  # the sum of an earlier life has died with it
+            if one.life in lives[-1:] and "gradient" in one.note:
                 works = one.life.find("work", stage=receipt["stage"], step=receipt["step"])
                 number, is_added = one.note["number"], one.note["is_added"]  # a repeat begins a sum of its own
                 told = [number for work in works for number in work["numbers"] if number in sound]
