@@ -10,7 +10,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch.utils._pytree import tree_leaves
 
 from .errors import Error
-from .lightning_streams import Reader, streams_of
+from .lightning_streams import Reader, forget_other_streams, streams_of
 from .peer import Peer
 from .torch.checkpoint import parameters_of
 from .torch.method import Method, Outer, nesterov
@@ -67,6 +67,8 @@ class Callback(lightning.Callback):
         progress = checkpoint["loops"]["fit_loop"]["epoch_loop.automatic_optimization.optim_progress"]
         self._restored_counts = progress["optimizer"]["step"]["total"]
         self._restored_loop = checkpoint["loops"]["fit_loop"]["state_dict"] if trainer.state.fn == "fit" else {}
+        if self._dataset_name is not None:
+            forget_other_streams(self._restored_loop, self._dataset_name)
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""

@@ -28,6 +28,13 @@ def _is_stream(loader: Any) -> bool:
     return isinstance(loader, torch.utils.data.IterableDataset | _Stateful)
 
 
+def forget_other_streams(restored: dict[str, Any], dataset: str) -> None:
+    """Takes another dataset's or trainer's place out of a checkpoint, before Lightning gives it to the loaders."""
+    if (saved := restored.get(IN_CHECKPOINTS)) and saved["of"] != [dataset, trainer_index()]:
+        del restored[IN_CHECKPOINTS]
+        restored.pop(STATES, None)
+
+
 class Reader:
     """Stands between an epoch's loop and its fetcher for one `fit`, and sets the counts of epochs and batches."""
 
@@ -46,9 +53,8 @@ class Reader:
         self._trainer, self._size, self._owner = trainer, size, [dataset, trainer_index()]
         self._loop: Any = trainer.fit_loop
         saved, progress = restored.get(IN_CHECKPOINTS), self._loop.epoch_loop.batch_progress
-        start = Place(trainer.current_epoch)
-        left_at = Place(*saved["place"]) if saved else start
-        self.bookmark = Bookmark(peer, dataset, optimizer, left_at if saved and saved["of"] == self._owner else start)
+        left_at = Place(*saved["place"]) if saved else Place(trainer.current_epoch)
+        self.bookmark = Bookmark(peer, dataset, optimizer, left_at)
         # Loaders that were given their states go on from the checkpoint. Others can only begin an epoch.
         self._are_stateful = all(isinstance(each, _Stateful) for each in streams_of(trainer))
         self._is_restored = STATES in restored and self._are_stateful

@@ -168,7 +168,7 @@ class Trainer(transformers.Trainer):
                 loader.set_epoch(epoch)
             samples = 0
             for batch in loader:
-                samples += _samples(batch)
+                samples += _read_for(batch, loader)
                 if not bookmark or bookmark.advance(Place(epoch, samples)):
                     yield batch
             if not samples:
@@ -198,6 +198,12 @@ def _last_whole(folder: Path) -> str | None:
 
 def _samples(batch: Any) -> int:
     return transformers.trainer_pt_utils.find_batch_size(batch) or 1
+
+
+def _read_for(batch: Any, loader: Any) -> int:
+    """A collator may join samples in one row, or make several rows of one. Only an epoch's last batch can be short."""
+    whole: int = getattr(loader, "batch_size", None) or _samples(batch)
+    return min(whole, _samples(batch)) if getattr(loader, "end_of_dataloader", False) else whole
 
 
 class _Follower(transformers.TrainerCallback):

@@ -45,9 +45,11 @@ class Module(Tally, lightning.LightningModule):
         return [optimizer], [{"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 99), "interval": "step"}]
 
 
-def train(peer, folder, steps, resume=None, **options):
+def train(peer, folder, steps, resume=None, rows=1, **options):
     plain = {"optim": "sgd", "learning_rate": 1, "lr_scheduler_type": "constant", "max_grad_norm": 0, "use_cpu": True}
-    args = transformers.TrainingArguments(folder, max_steps=steps, save_steps=2, per_device_train_batch_size=1, **plain)
+    args = transformers.TrainingArguments(
+        folder, max_steps=steps, save_steps=2, per_device_train_batch_size=rows, **plain
+    )
     Trainer(model := Tally(), args, train_dataset=Stream(), peer=peer, **options).train(resume)
     return model.weight.round().tolist()
 
@@ -197,6 +199,30 @@ def test_another_dataset_begins_at_its_start(swarm_of, tmp_path):
     _, ada = swarm_of(None, "ada")
     train(ada, tmp_path, 4)
     assert train(ada, tmp_path, 6, True, dataset_name="second") == [2, 2, 1, 1] + [0] * 8
+
+
+@pytest.mark.parametrize(("name", "index"), [("second", 0), ("", 1)])
+def test_a_loader_is_not_given_the_state_of_another_stream(swarm_of, tmp_path, monkeypatch, name, index):
+    class Saving(Module):
+        def on_train_batch_end(self, *_):
+            self.trainer.save_checkpoint(file)
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps, options in [(4, {}), (6, {"dataset_name": name})]:
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada, **options)], **QUIET)
+        trainer.fit(Saving(), Resumable(Stream()), ckpt_path=file if file.exists() else None)
+        (ada.dir / "streams.sqlite").unlink()
+        monkeypatch.setenv("SWARMWEAVE_TRAINER_INDEX", str(index))
+    assert trainer.model.weight.tolist() == [2, 2, 1, 1] + [0] * 8
+
+
+def test_a_place_counts_samples_that_a_collator_has_joined(swarm_of, tmp_path):
+    def join(samples):
+        return {"x": sum(sample["x"] for sample in samples)[None]}
+
+    _, ada = swarm_of(None, "ada")
+    for steps, rows, samples in [(1, 4, 4), (3, 2, 8), (4, 4, 12)]:
+        assert train(ada, tmp_path, steps, rows=rows, data_collator=join) == first(samples)
 
 
 @pytest.mark.parametrize(("index", "expected"), [(0, first(6)), (1, [2, 2, 1, 1] + [0] * 8)])

@@ -1,0 +1,17 @@
+# Under a padding-free collator, another batch size repeated most of a stream
+
+**Fixed.** WRONG
+
+**Found by** a model testing the connectors from outside.
+
+**How it showed.** With `DataCollatorWithFlattening`, a `Trainer` that restarted with batches of 2 in place of 8 trained 60 of its 80 samples again.
+
+**Cause.** The place counted a batch's rows, and such a batch has one.
+
+**Fix.** It counts the loader's `batch_size`.
+
+**What lost.** To count in the collator. That runs in other processes, so the count would have to travel in a batch of any type.
+
+**Test.** `test_a_place_counts_samples_that_a_collator_has_joined`.
+
+**Cost.** An epoch's last batch still counts by its rows. As before, a change of size may be off by the one batch in which the place lies.
