@@ -49,10 +49,11 @@ type Request struct {
 	Folder string `json:"folder,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
-	// Stage, with a hand-in that has no State, is the only one in which it may count. It is optional.
+	// Stage, with a hand-in that has no State, is the only one in which it may count. Without it,
+	// the first hand-in after a move is stale.
 	Stage *uint32 `json:"stage,omitempty"`
 	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional,
-	// except at step 0 of a stage whose recipe has settings.
+	// except at step 0 of a stage whose recipe has settings. With no State, it is that of the step before a hand-in's.
 	History string `json:"history,omitempty"`
 	// Sketch, with a hand-in, a save or a request for microbatches, shows which weights State really has.
 	Sketch []SketchPart `json:"sketch,omitempty"`

@@ -196,16 +196,23 @@ func (c *call) mayPreview() bool {
 
 // stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.
 func (c *call) stale() error {
-	var at *pb.Position
-	if c.State != nil {
-		at = position(c.State)
-	} else if c.Stage != nil {
-		at = &pb.Position{Stage: *c.Stage, Step: c.Step - 1}
-	}
-	if c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
+	if at := c.basis(); c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
 		return nil
 	}
-	return failure(trainer.CodeStale, "this peer has been moved, or its state has come into doubt. It is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
+	return c.movedTo(c.member.Schedule().Stage, "this peer has been moved, or its state has come into doubt. It is now in")
+}
+
+// presumeStage has values that name no stage count only in the one that their trainer knows.
+func (c *call) presumeStage() {
+	if c.State == nil && c.Stage == nil && (c.Weight > 0 || c.History != "") {
+		c.Stage = c.knownStage.Load()
+	}
+}
+
+// movedTo is how a trainer comes to know another stage, unless a task names that.
+func (c *call) movedTo(stage uint32, words string) error {
+	c.knownStage.Store(&stage)
+	return failure(trainer.CodeStale, "%s stage %d: catch up, and compute the step again", words, stage)
 }
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.

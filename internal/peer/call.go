@@ -53,6 +53,7 @@ func (c *call) run() (trainer.Reply, error) {
 	case trainer.OpDeal:
 		return c.deal()
 	}
+	c.presumeStage()
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err
 	}
@@ -79,6 +80,11 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if reply.Receipt != nil || reply.State != nil {
 		c.noteTaught(reply)
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
+	}
+	if reply.Receipt != nil {
+		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Receipt.Stage)))
+	} else if reply.Status != nil && reply.Status.Joined {
+		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Status.Stage)))
 	}
 	if reply.Result != "" {
 		reply.ResultSum, reply.Zeros = fmt.Sprintf("%016x", c.sum), c.zeros

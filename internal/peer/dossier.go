@@ -113,6 +113,9 @@ func (p *Peer) openDossier() {
 	if err := p.dossier.read(p.config.Dir); err != nil {
 		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
 	}
+	if taught := p.dossier.taught; len(taught) > 0 { // a trainer may outlive its peer
+		p.knownStage.Store(&taught[len(taught)-1].Stage)
+	}
 }
 
 // read takes what a peer's folder has, if anything.

@@ -62,12 +62,21 @@ func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
 	return history.MarkOf(receipt), err
 }
 
-// checkTrainer refuses a trainer that has another recipe, or whose state is of a lost step.
+// basis is the step whose outcome a request rests on, as far as the trainer says, or nil.
+func (c *call) basis() *pb.Position {
+	if c.State == nil && c.Stage != nil && c.Op == trainer.OpAverage {
+		return &pb.Position{Stage: *c.Stage, Step: c.Step - 1}
+	}
+	return position(c.State)
+}
+
+// checkTrainer refuses a trainer that has another recipe, or whose weights are of a lost step.
 func (c *call) checkTrainer() error {
-	if err := c.checkAccepted(); err != nil || c.State == nil || c.State.Step == 0 {
+	at := c.basis()
+	if err := c.checkAccepted(); err != nil || at.GetStep() == 0 || (c.State == nil && c.History == "") {
 		return err
 	}
-	mark, err := c.markOf(position(c.State))
+	mark, err := c.markOf(at)
 	if err == nil && c.History == "" {
 		err = c.checkUnnamed(mark)
 	}
@@ -75,7 +84,7 @@ func (c *call) checkTrainer() error {
 	case errors.Is(err, history.ErrLost), err == nil && c.History != "" && c.History != history.Format(mark.History):
 		return failure(trainer.CodeLostHistory, "the run has no step %d in stage %d from which the trainer's state could come; a restore or a "+
 			"forced start may have lost it. Keep a copy of the weights, then load ones from before the lost steps, or catch up with no state",
-			c.State.Step, c.State.Stage)
+			at.Step, at.Stage)
 	case errors.Is(err, history.ErrTooOld):
 		return nil // no step can be computed on it
 	}

@@ -80,7 +80,7 @@ func (c *call) checkStageOf(stage uint32) error {
 	if c.Op != trainer.OpAverage || meant == nil || *meant == stage {
 		return nil
 	}
-	return failure(trainer.CodeStale, "this peer has been moved to stage %d: catch up, and compute the step again", stage)
+	return c.movedTo(stage, "this peer has been moved to")
 }
 
 // leftOut says why a committed receipt does not count this peer.

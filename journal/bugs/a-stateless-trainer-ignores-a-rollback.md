@@ -10,8 +10,11 @@
 
 **Fix.** In a stage that has rolled back, a hand-in with weight and without a `state` is dropped as `bad_input`, unless its trainer has named one since. Only stages with states roll back, so it can catch up.
 
-**Test.** `TestNoGradientOfUnnamedWeightsCountsAfterARollback`.
+**After a restore.** A trainer was stopped with `lost_history` only if its peer ran through the restore. One that outlived its peer was never told, and went on from the lost averages.
+Now `history` is checked without a `state` too, and `Peer.average` sends that of the last step that it was told.
 
-**Cost.** A program that reloaded by itself must now send `state` there.
+**Tests.** `TestNoGradientOfUnnamedWeightsCountsAfterARollback`, `test_a_script_that_only_averages_cannot_go_on_from_steps_that_a_restore_has_lost`.
 
-**What no fix can reach.** A run without states may be restored or forced, and has no state to give. Its trainers are stopped with `lost_history`, and the weights on which they are started again are taken on trust.
+**Cost.** A program that reloaded by itself must now send `state` after a rollback.
+
+**What no fix can reach.** A new process that names no history sends the same messages whether it has loaded the lost weights or the right ones. To refuse both would end every restored run without states.

@@ -1,11 +1,19 @@
-# A trainer that names no stage has its values counted in another
+# A trainer that named no stage had its values counted in another
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model reading [the project's records](a-go-trainer-cannot-name-its-stage.md) (K35).
 
-**How it shows.** If its peer is moved while it computes, its values count in the new stage. One that skips `result_sum` applies a damaged result.
+**How it showed.** If its peer was moved while it computed, its values counted in the new stage.
 
-**Why it stays.** The peer could refuse the first such hand-in after a move. But values that suit any stage are handed in just so, as the lab's are, and those programs would fail at every move. The local API tells all others to name the stage, as the Python client does. That was judged by reading, and not built. No peer can make a trainer check a sum.
+**Cause.** Only a hand-in that named a stage was bound to one.
 
-**Test.** `test_values_that_name_no_stage_do_not_count_in_another_unawares` is expected to fail.
+**Fix.** Any other is bound to the stage that its trainer must know: the first that the peer has shown, or the last that a task or a `stale` reply has named. So the first hand-in after a move is `stale`. A restarted peer takes the stage from its disk.
+
+**What lost.** To take a `status` as word of the move. A trainer may ask only for the step, after it has computed.
+
+**Test.** `test_values_that_name_no_stage_do_not_count_in_another_unawares`.
+
+**Cost.** A program whose values suit any stage must hand them in again after a move, as the lab's now do.
+
+**What no fix can reach.** The peer reads a result back before it names the file. Damage after that is seen only by whoever reads it next, which is what `result_sum` is for.

@@ -66,7 +66,9 @@ class Client:
         if error := reply.get("error"):
             if error["code"] == "stopped":
                 log.warning("%s", error["message"])  # or the program would end without a word
-            raise BY_CODE.get(error["code"], Error)(error["message"])
+            failure = BY_CODE.get(error["code"], Error)(error["message"])
+            failure.history = reply.get("receipt", {}).get("history")
+            raise failure
         return reply
 
     def insist(self, op: str, **request: Any) -> Json:

@@ -4,6 +4,8 @@
 class Error(Exception):
     """The base of all errors that this package raises."""
 
+    history: str | None = None  # that of the step's receipt, if the peer has sent one
+
 
 class PeerGone(Error):
     """The local peer did not start, has stopped, or is frozen."""

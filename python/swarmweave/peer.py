@@ -71,6 +71,7 @@ class Peer:
         self._stage: int | None = None  # that of the script's tensors: the first that a status names, or after `Stale`
         self._has_moved = False  # until the script asks where to
         self._next_step = 0  # 0 until the first average
+        self._history: dict[tuple[int, int], str | None] = {}  # of the last step that the script was told, by its place
         self._unanswered: dict[str, bytes] = {}  # by its name, the hash of each hand-in whose call failed in this step
         self._pending: list[futures.Future[Any]] = []  # the last average_async, which the next average follows
 
@@ -280,10 +281,14 @@ class Peer:
             with holding:
                 reply, counted = self._decide(hand_in, stage)
             self._read(reply, into, stage)
-            self._next_step, self._unanswered = self._next_step + 1, {}
+            self._pass(stage, reply["receipt"]["history"])
             return Average(result, Receipt.parse(reply["receipt"]), counted, reply.get("zeros", False))
 
         return finish
+
+    def _pass(self, stage: int, history: str | None) -> None:
+        self._history = {(stage, self._next_step): history}
+        self._next_step, self._unanswered = self._next_step + 1, {}
 
     def _check_shapes(self, shapes: vectors.Shapes) -> int:
         """The recipe of a trainer that only averages is its tensors' shapes. Returns the stage that they are for."""
@@ -309,14 +314,15 @@ class Peer:
         """Returns the next step's reply, and whether the hand-in counted in it."""
         events: list[Json] = []
         only_in: Json = {"stage": stage} if self._stages > 1 else {}
+        only_in["history"] = self._history.get((stage, self._next_step - 1))
         try:
             reply = self.client.call("average", events=events, step=self._next_step, **hand_in, **only_in)
         except Stale:
             raise self._moved() from None
         except Dropped:
             return self.client.call("result", step=self._next_step), False
-        except Aborted:
-            self._next_step, self._unanswered = self._next_step + 1, {}
+        except Aborted as aborted:
+            self._pass(stage, aborted.history)
             raise
         except BaseException:  # these values may stand, and the caller may ask again with the same
             self._unanswered |= {event["given"]: _hash(hand_in) for event in events if "given" in event}

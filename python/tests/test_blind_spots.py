@@ -1,5 +1,7 @@
 """What the PyTorch wrappers find hard to see. Each marked test accepts only the wrong result of its own open bug."""
 
+import shutil
+
 import pytest
 import safetensors.torch
 import torch
@@ -7,7 +9,7 @@ from test_odd_microbatches import Layer, drawn, job_of, pass_through
 from torch import nn
 
 import swarmweave
-from swarmweave import errors
+from swarmweave import daemon, errors
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage
 from swarmweave.torch.seal import Seal
 
@@ -100,7 +102,6 @@ def test_a_model_that_computes_something_else_is_refused(swarm_of):
         raise Symptom
 
 
-@known_bug("a-trainer-that-names-no-stage-is-believed")
 def test_values_that_name_no_stage_do_not_count_in_another_unawares(swarm_of, together):
     def hand_in(peer):
         with peer.packed({"values": torch.ones(4)}, 1, None) as values:
@@ -118,6 +119,25 @@ def test_values_that_name_no_stage_do_not_count_in_another_unawares(swarm_of, to
         for _ in range(1000):
             if emptied in together(hand_in, peers):
                 raise Symptom
+
+
+def test_a_script_that_only_averages_cannot_go_on_from_steps_that_a_restore_has_lost(swarm_of, tmp_path):
+    swarm, ada = swarm_of(4, "ada")
+    script, folder = swarmweave.Peer.attach(ada.dir), swarm._folder(0)
+    script.average(torch.ones(4))
+    swarm.control("backup", backup := str(tmp_path / "backup.zip"))
+    script.average(torch.ones(4))
+    address = swarm._get(0, "/status")["address"]
+    ada.daemon.kill()
+    swarm.coordinators.pop().kill()
+    shutil.rmtree(folder)
+    daemon.run("restore", backup, dir=folder, address=address)
+    swarm._add_coordinator(0)
+    assert swarm.add_peer("ada").average(-torch.ones(4)).receipt.step == 2
+    with pytest.raises(errors.LostHistory):
+        script.average(torch.ones(4))
+    assert script.average(torch.ones(4), step=2).tensors.equal(-torch.ones(4))  # it has gone back to a checkpoint
+    assert script.average(torch.ones(4)).counted
 
 
 @known_bug("one-gpus-nan-spoils-a-pipelines-machine")

@@ -119,7 +119,8 @@ func (t *trainee) train(round round) string {
 	}
 	round.sleep(t.ctx, scenario.Seconds(t.peer.ReadyAfterS)-time.Since(computed))
 	tried := false
-	for code != trainer.CodeStale && t.awake() && !round.isOver() {
+	suitsAnyStage := !t.hasModel() && t.rig.Scenario.Work.Microbatches == 0
+	for (code != trainer.CodeStale || suitsAnyStage) && t.awake() && !round.isOver() {
 		tried = true
 		code = t.ask(handIn, trainer.OpAverage, func(client trainer.Client) (trainer.Reply, error) {
 			client.State, client.Sketch = t.model.at, t.sketch()
@@ -128,7 +129,7 @@ func (t *trainee) train(round round) string {
 			}
 			return client.Average(t.ctx, round.step, path, handIn.Weight)
 		})
-		if !undecided(code) {
+		if !undecided(code) && (code != trainer.CodeStale || !suitsAnyStage) {
 			break
 		}
 		round.sleep(t.ctx, retryInterval)

@@ -28,9 +28,9 @@ type purpose struct {
 }
 
 func (c *call) purpose() purpose {
-	p := purpose{op: c.Op, history: c.History, step: c.Step, idle: c.Idle}
+	p := purpose{op: c.Op, step: c.Step, idle: c.Idle}
 	if c.State != nil {
-		p.hasState, p.stage, p.after = true, c.State.Stage, c.State.Step
+		p.hasState, p.stage, p.after, p.history = true, c.State.Stage, c.State.Step, c.History
 	} else if c.Stage != nil {
 		p.stage = int(*c.Stage)
 	}
@@ -162,6 +162,7 @@ func (m *muster) join(calls []*call) []verdict {
 			return []verdict{m.doubt(calls, c.trainer)}
 		}
 		joint.request.Repeats = joint.request.Repeats && c.Repeats
+		joint.request.History = cmp.Or(joint.request.History, c.History) // one that only averages has none at first
 	}
 	if joint.request.Op == trainer.OpPipeline {
 		m.sharers[joint.request.Step] = len(calls)
