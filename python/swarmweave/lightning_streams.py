@@ -61,6 +61,11 @@ class Reader:
         self._place = left_at if self._is_restored else Place(self.bookmark.place.epoch)
         self._uncounted = progress.current.processed if self._is_restored and not progress.is_last_batch else 0
         self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
+        is_cut = isinstance(trainer.limit_train_batches, int) and not trainer.reload_dataloaders_every_n_epochs
+        opened_in = max(self.bookmark.first.epoch, 0 if saved else left_at.epoch)
+        self._short_epochs = self._place.epoch - opened_in if is_cut and not self._is_restored else 0
+        # The fetcher has read ahead in the checkpoint's epoch. An unbroken fit opens each anew, but for the first.
+        self._has_left_first_epoch = max(left_at, self._place).epoch > 0
         if not self._place.samples:  # the epoch begins, with its hooks
             self._loop.reset_restart_stage()
         if self._place.epoch and (every := trainer.reload_dataloaders_every_n_epochs):
@@ -84,12 +89,24 @@ class Reader:
         if not isinstance(fetcher, _PrefetchDataFetcher):
             raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
         self._fetcher, self._place = fetcher, max(self._place, Place(self._trainer.current_epoch))
-        if self._loop.is_resuming and not self._is_restored:  # it has read ahead, perhaps in another epoch
-            iter(fetcher)
+        self._skip_short_epochs()
+        if self._loop.is_resuming and not self._is_restored and self._has_left_first_epoch:
+            iter(self)
         self._loop.epoch_loop.restarting = False  # or it would count on from the checkpoint's batch
         self._run(self)
 
+    def _skip_short_epochs(self) -> None:
+        """A stream may read on where `limit_train_batches` has cut it off."""
+        epochs, self._short_epochs = self._short_epochs, 0
+        for epoch in range(epochs):
+            if epoch:  # the first is open
+                iter(self._fetcher)
+            for _ in range(int(self._trainer.num_training_batches)):
+                if next(self._fetcher, None) is None:
+                    return
+
     def __iter__(self) -> "Reader":
+        self.bookmark.open(self._place.epoch)
         iter(self._fetcher)
         return self
 

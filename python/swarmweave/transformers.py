@@ -166,6 +166,8 @@ class Trainer(transformers.Trainer):
         for epoch in itertools.count(bookmark.place.epoch if bookmark else 0):
             if hasattr(loader, "set_epoch"):
                 loader.set_epoch(epoch)
+            if bookmark:
+                bookmark.open(epoch)
             samples = 0
             for batch in loader:
                 samples += _read_for(batch, loader)

@@ -1,11 +1,13 @@
 """A framework's data and its count of steps follow the run, whatever its own checkpoints say."""
 
 import itertools
+import random
 import shutil
 import threading
 from types import SimpleNamespace
 
 import lightning
+import numpy as np
 import pytest
 import torch
 import transformers
@@ -45,18 +47,18 @@ class Module(Tally, lightning.LightningModule):
         return [optimizer], [{"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 99), "interval": "step"}]
 
 
-def train(peer, folder, steps, resume=None, rows=1, **options):
+def train(peer, folder, steps, resume=None, rows=1, stream=Stream, **options):
     plain = {"optim": "sgd", "learning_rate": 1, "lr_scheduler_type": "constant", "max_grad_norm": 0, "use_cpu": True}
     args = transformers.TrainingArguments(
         folder, max_steps=steps, save_steps=2, per_device_train_batch_size=rows, **plain
     )
-    Trainer(model := Tally(), args, train_dataset=Stream(), peer=peer, **options).train(resume)
+    Trainer(model := Tally(), args, train_dataset=stream(), peer=peer, **options).train(resume)
     return model.weight.round().tolist()
 
 
-def fit(peer, steps, module=None, resume=None, options=None, **settings):
+def fit(peer, steps, module=None, resume=None, options=None, stream=Stream, **settings):
     trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(peer, **options or {})], **settings, **QUIET)
-    trainer.fit(module or Module(), torch.utils.data.DataLoader(Stream()), ckpt_path=resume)
+    trainer.fit(module or Module(), torch.utils.data.DataLoader(stream()), ckpt_path=resume)
     return trainer
 
 
@@ -225,6 +227,57 @@ def test_a_place_counts_samples_that_a_collator_has_joined(swarm_of, tmp_path):
         assert train(ada, tmp_path, steps, rows=rows, data_collator=join) == first(samples)
 
 
+class Shuffled(Stream):
+    def __iter__(self):
+        order = torch.randperm(SIZE)[random.sample(range(SIZE), SIZE)][np.random.permutation(SIZE)]
+        yield from ({"x": row} for row in torch.eye(SIZE)[order])
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_a_stream_that_the_global_generators_shuffle_keeps_its_order(swarm_of, tmp_path, framework, resumes):
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (6, 18, 24):
+        transformers.set_seed(0)
+        if framework == "Trainer":
+            weights = train(ada, tmp_path, steps, resumes, stream=Shuffled)
+        else:
+            trainer = fit(ada, steps, resume=file if resumes and file.exists() else None, stream=Shuffled)
+            trainer.save_checkpoint(file)
+            weights = trainer.model.weight.tolist()
+        assert sorted(weights) == sorted(first(steps))
+
+
+class Endless(Stream):
+    read = 0
+
+    def __iter__(self):
+        while True:
+            self.read += 1
+            yield {"x": torch.eye(SIZE)[None, (self.read - 1) % SIZE]}
+
+    def state_dict(self):
+        return {"read": self.read}
+
+    def load_state_dict(self, state):
+        self.read = state["read"]
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_stream_that_reads_on_through_short_epochs_does_so_after_a_restart(swarm_of, tmp_path, resumes):
+    class Saving(Module):
+        def on_train_batch_end(self, *_):
+            if self.global_step == 1 and resumes:
+                self.trainer.save_checkpoint(file)
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "first.ckpt"
+    for steps in (4, 7, 8):
+        callbacks = [Callback(ada, samples=lambda _: 1)]
+        trainer = lightning.Trainer(max_steps=steps, limit_train_batches=3, callbacks=callbacks, **QUIET)
+        trainer.fit(Saving(), Endless(), ckpt_path=file if file.exists() else None)
+        assert trainer.model.weight.tolist() == first(steps)
+
+
 @pytest.mark.parametrize(("index", "expected"), [(0, first(6)), (1, [2, 2, 1, 1] + [0] * 8)])
 def test_a_folder_with_no_place_takes_only_its_own_trainers(swarm_of, tmp_path, monkeypatch, index, expected):
     _, ada = swarm_of(None, "ada")
@@ -236,12 +289,20 @@ def test_a_folder_with_no_place_takes_only_its_own_trainers(swarm_of, tmp_path, 
 
 
 @pytest.mark.parametrize(
-    ("committed", "handed_in", "begins_at", "goes_on_at"), [(1, False, 10, 12), (2, False, 20, 22), (2, True, 20, 31)]
+    ("committed", "shown", "begins_at", "goes_on_at"),
+    [
+        (1, {}, 10, 12),
+        (2, {}, 20, 22),
+        (2, {"handed_in": True}, 20, 31),
+        (2, {"begun": True}, 20, 31),  # perhaps by this peer, before it restarted
+        (2, {"ready": False}, 20, 31),
+    ],
 )
-def test_a_place_is_that_of_the_steps_in_the_model(tmp_path, committed, handed_in, begins_at, goes_on_at):
+def test_a_place_is_that_of_the_steps_in_the_model(tmp_path, committed, shown, begins_at, goes_on_at):
     from swarmweave.torch.bookmark import Bookmark, Place
 
-    peer = SimpleNamespace(dir=tmp_path, status=lambda: SimpleNamespace(id="ada", step=1, handed_in=handed_in))
+    status = {"id": "ada", "step": 1, "ready": True, "begun": False, "handed_in": False} | shown
+    peer = SimpleNamespace(dir=tmp_path, status=lambda: SimpleNamespace(**status))
     optimizer = SimpleNamespace(steps=0, steps_under_way=0, next_step=1)
     bookmark = Bookmark(peer, "", optimizer, Place())
     for optimizer.steps in range(3):

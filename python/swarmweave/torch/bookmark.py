@@ -1,11 +1,16 @@
 """Keeps a trainer's place in an iterable dataset by the run's committed steps: journal/341-a-streams-place.md."""
 
 import contextlib
+import json
 import os
+import random
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
+
+import numpy as np
+import torch
 
 from ..errors import Error
 from ..peer import SOCKET, Peer
@@ -14,6 +19,7 @@ from .wrapper import Wrapper
 FILE = "streams.sqlite"
 # Under this key a framework's checkpoint has a copy of the place, for a peer whose folder has none.
 IN_CHECKPOINTS = "swarmweave_stream"
+KEPT_EPOCHS = 64  # whose random numbers a restart can draw again, as after a rewind
 
 
 def trainer_index() -> int:
@@ -42,12 +48,27 @@ class Bookmark:
         self._path, self._stream, self._optimizer = _folder(peer) / FILE, f"{status.id} {dataset}", optimizer
         with self._marks() as marks:
             marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
+            marks.execute("CREATE TABLE IF NOT EXISTS draws (stream, epoch, generators, PRIMARY KEY (stream, epoch))")
             marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?)", (self._stream, *first))
         step = optimizer.steps
-        self.place = self._after(step)
+        self.first, self.place = self._after(0), self._after(step)
         # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
-        # That step may have ended since this one caught up.
-        self._standing = step + 1, self._after(step + (status.handed_in or status.step > optimizer.next_step))
+        # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
+        is_unbegun = status.ready and not (status.begun or status.handed_in) and status.step <= optimizer.next_step
+        self._standing = step + 1, self._after(step + (not is_unbegun))
+
+    def open(self, epoch: int) -> None:
+        """Sets the global generators as they were when that epoch was first opened, since they may decide its order."""
+        now = [torch.get_rng_state(), random.getstate(), np.random.get_state(legacy=False)]
+        key, text = (self._stream, epoch), json.dumps(now, default=lambda array: array.tolist())
+        with self._marks() as marks:
+            marks.execute("DELETE FROM draws WHERE stream = ? AND epoch <= ? - ?", (*key, KEPT_EPOCHS))
+            marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, text))
+            [text] = marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()
+        torchs, (version, words, spare), numpys = json.loads(text)
+        torch.set_rng_state(torch.tensor(torchs, dtype=torch.uint8, device="cpu"))
+        random.setstate((version, tuple(words), spare))
+        np.random.set_state(numpys)
 
     def note(self) -> None:
         """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
