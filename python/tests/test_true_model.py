@@ -19,7 +19,7 @@ from transformers import AutoModelForCausalLM
 import families
 import swarmweave
 from life import serving, tiny
-from swarmweave.torch import Optimizer, Stage
+from swarmweave.torch import Optimizer, Stage, sample_at
 from swarmweave.train import loops, organiser, settings, trial
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
@@ -266,6 +266,11 @@ def test_a_token_that_the_model_lacks_matters_only_if_it_occurs(tmp_path):
 PIPELINE = {"stages": 2, "microbatches": 1, "rows": 10}
 
 
+def as_older(job):
+    job.agreed = {name: value for name, value in job.agreed.items() if name not in job.identity}
+    return job
+
+
 @pytest.fixture
 def after_two_steps(tmp_path, swarm_of, together, monkeypatch):
     """Trains a pipeline with the first edition's settings, and gives its peers once they wait for the next."""
@@ -279,8 +284,9 @@ def after_two_steps(tmp_path, swarm_of, together, monkeypatch):
         with pytest.raises(swarmweave.WrongRecipe):
             list(iter(stage.step, None))
 
-    def begin(**more):
+    def begin(*, is_older=False, **more):
         jobs = [job_of(tmp_path, model, steps=2, **PIPELINE, **more) for model in (small("llama"), None)]
+        jobs = [*map(as_older, jobs)] if is_older else jobs
         swarm, *_ = swarm_of(None, **organiser._pipeline_flags(jobs[0]))
         together(loops.train, jobs, peers := [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")])
         swarm.control("set", recipe_from="ada")
@@ -300,6 +306,15 @@ def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, after_two_steps
     monkeypatch.setattr(jobs[0], "samples", lambda rows: read.extend(rows := [*rows]) or Job.samples(jobs[0], rows))
     together(loops.train, jobs, peers)
     assert sorted(read[:40]) == list(range(40))
+
+
+def test_data_that_came_under_an_older_release_keeps_its_order(tmp_path, after_two_steps, together):
+    peers = after_two_steps(is_older=True)
+    for release in (as_older, lambda job: job):
+        together(loops.train, jobs := [release(job_of(tmp_path, steps=3, seed=1, **PIPELINE)) for _ in peers], peers)
+    size = len(jobs[0].data.training)
+    second_epoch = [sample_at(place, size, seed=1) for place in range(10 * size, 10 * size + 10)]
+    assert all(job.microbatch(size).equal(job.samples(second_epoch)) for job in jobs)
 
 
 class OverlapIsFixed(Exception):

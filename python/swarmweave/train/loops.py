@@ -9,7 +9,7 @@ from concurrent.futures import Future
 import torch
 
 from ..errors import Error, WrongRecipe
-from ..messages import Receipt
+from ..messages import Json, Receipt
 from ..peer import Peer, in_background
 from ..torch import Optimizer, Part, Sampler, Stage, export_with, recipe
 from .job import Job, best_device
@@ -19,6 +19,8 @@ _warn_once = functools.cache(log.warning)
 
 # The first stage of a ring needs a microbatch's tokens again for its loss, after as many others as are under way.
 KEPT_MICROBATCHES = 512
+NO_EDITION = 2**32  # so it differs in all the settings that the present one has
+TOKENIZER = "fixed.data_tokenizer"
 
 
 def train(job: Job, peer: Peer) -> None:
@@ -99,9 +101,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         overlap=settings.overlap,
         prefetch=fetch,
     )
-    # Data that came later begins at any place. Only if all its epochs have one order is its first pass a whole one.
-    changed = recipe.check(peer, recipe.describe(stage.part, built[-1]), since=0).changed
-    job.reshuffles = not {"data", "seed"} & {*changed}
+    job.reshuffles = not _has_later_data(peer, recipe.describe(stage.part, built[-1]))
     while stage.steps < settings.steps:
         with job.precision(device):
             work = stage.step()
@@ -109,6 +109,22 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         _report(work.receipt)
         if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
             _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
+
+
+def _has_later_data(peer: Peer, described: Json) -> bool:
+    """Such data begins at any place, so its first pass is a whole one only if all its epochs have one order.
+
+    What came under an older release keeps that one's orders. Its editions name no tokenizer.
+    """
+
+    def differing_in(edition: int) -> dict[str, str]:
+        run = recipe.check(peer, described, since=edition)
+        return dict(zip(run.changed, run.earlier, strict=True))
+
+    return TOKENIZER in differing_in(NO_EDITION) and any(
+        TOKENIZER not in earlier and earlier.keys() & {"data", "seed"}
+        for earlier in map(differing_in, range(peer.edition or 0))
+    )
 
 
 def _report(receipt: Receipt | None) -> None:
