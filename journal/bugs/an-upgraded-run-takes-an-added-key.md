@@ -1,11 +1,17 @@
-# An upgraded run takes an edition that adds a key to the model's configuration
+# An upgraded run took an edition that added a key to the model's configuration
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model testing the ready trainer from outside.
 
-**How it shows.** In a run that `15125bd6` began, the first edition since may add `is_causal: false`, and trains the old weights as another model.
+**How it showed.** In a run that `15125bd6` began, the first edition since could add `is_causal: false`, and trained the old weights as another model.
 
-**Cause.** `KeepsModel` compares only the keys that both recipes have, as releases of transformers differ in theirs.
+**Cause.** `KeepsModel` compared only the keys that both recipes have, as releases of transformers differ in theirs.
 
-**Test.** `TestAnUpgradedRunsEditionAddsNothingToItsModel`, marked as expected to fail.
+**Fix.** It compares all of them, as the run has always done between its trainers.
+
+**What lost.** To excuse the keys that the library adds to the file's. It also moves some of those, as into `rope_parameters`, so an added one would pass for its own.
+
+**Tests.** `TestAnUpgradedRunsEditionAddsNothingToItsModel`, `test_no_edition_brings_another_model_or_tokenizer`.
+
+**Cost.** That one edition cannot bring a release of transformers with other keys. The refusal says so.

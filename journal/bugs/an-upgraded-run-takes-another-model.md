@@ -12,4 +12,4 @@
 
 **Test.** `test_no_edition_brings_another_model_or_tokenizer`.
 
-**Cost.** The first edition after an upgrade cannot have other data. In that one, a key that only one of the two configurations has is not compared, as releases of transformers add and rename keys.
+**Cost.** The first edition after an upgrade cannot have other data. At first it could still [add a key](an-upgraded-run-takes-an-added-key.md).

@@ -13,7 +13,12 @@ NOW = OLDER | {"fixed.model_config": "m", "fixed.data_tokenizer": "t"}
 
 @pytest.mark.parametrize(
     ("editions", "changed"),
-    [([], "config.theta"), ([], "data"), ([NOW | {"config.new": 0}, NOW | {"data": "second"}], "fixed.data_tokenizer")],
+    [
+        ([], "config.theta"),
+        ([], "config.is_causal"),
+        ([], "data"),
+        ([NOW, NOW | {"config.new": 0, "data": "second"}], "fixed.data_tokenizer"),
+    ],
 )
 def test_no_edition_brings_another_model_or_tokenizer(swarm_of, editions, changed):
     def wrap(settings):

@@ -21,15 +21,14 @@ func IsUnpinned(theirs, first *pb.Recipe_Stage) bool {
 func KeepsModel(theirs, before *pb.Recipe_Stage) error {
 	isOlder, advice := before.Settings[tokenizer] == "", "Start a new run for that"
 	if isOlder {
-		advice = "An older release noted no tokenizer, so the first edition since must keep the model and the data. The next may have other data"
+		advice = "An older release noted no tokenizer, so the first edition since must keep the model, the release of transformers and the data. The next may change those two"
 	}
 	own, kept := maps.Clone(theirs.Settings), maps.Clone(before.Settings)
 	isFree := func(name, _ string) bool {
 		if !isOlder {
 			return !strings.HasPrefix(name, "fixed.")
 		}
-		isInBoth := theirs.Settings[name] != "" && before.Settings[name] != "" // releases of transformers differ in their keys
-		return !isInBoth || (name != "data" && !strings.HasPrefix(name, "config."))
+		return name != "data" && !strings.HasPrefix(name, "config.")
 	}
 	maps.DeleteFunc(own, isFree)
 	maps.DeleteFunc(kept, isFree)

@@ -5,14 +5,12 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestAnUpgradedRunsEditionAddsNothingToItsModel(t *testing.T) {
-	testkit.KnownBug(t, "an-upgraded-run-takes-an-added-key", "another model is accepted")
 	before := &pb.Recipe_Stage{Settings: map[string]string{"config.rope_theta": "10000"}}
 	theirs := &pb.Recipe_Stage{Settings: map[string]string{"config.rope_theta": "10000", "config.is_causal": "false"}}
-	if recipe.KeepsModel(theirs, before) == nil {
+	if recipe.KeepsModel(theirs, before) == nil || recipe.KeepsModel(before, theirs) == nil {
 		t.Error("another model is accepted")
 	}
 }
