@@ -64,7 +64,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if c.DryRun {
 		return nil
 	}
-	if err := c.store(ctx, signed); err != nil {
+	if err := c.store(ctx, code, signed); err != nil {
 		return err
 	}
 	digest := sha256.Sum256(signed)
@@ -72,12 +72,15 @@ func (c publishCommand) Run(ctx context.Context) error {
 }
 
 // store waits a little for the socket, as a run's first code is published just after its coordinator is started.
-func (c publishCommand) store(ctx context.Context, signed []byte) error {
+func (c publishCommand) store(ctx context.Context, code bundle.Code, signed []byte) error {
 	const startTakes, retryAfter = 10 * time.Second, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, 4*askPatience)
 	defer cancel()
 	for began := time.Now(); ; time.Sleep(retryAfter) {
-		err := local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.BundlesPath, signed, new(string))
+		err := c.checkSettings(ctx, code)
+		if err == nil {
+			err = local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.BundlesPath, signed, new(string))
+		}
 		if _, isDown := errors.AsType[*net.OpError](err); !isDown || time.Since(began) > startTakes {
 			return err
 		}

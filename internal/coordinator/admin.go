@@ -32,6 +32,8 @@ type Status struct {
 	Peers int `json:"peers"`
 	// OutOfDate says what the ledger lacks, if a peer has shown it to be old, or that it is a copy which waits for its peers.
 	OutOfDate string `json:"out_of_date,omitempty"`
+	// Overlap is a pipeline's, once that is fixed.
+	Overlap *bool `json:"overlap,omitempty"`
 }
 
 func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server, error) {
@@ -82,6 +84,9 @@ func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
 
 func (c *Coordinator) status(context.Context) (Status, error) {
 	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters(), OutOfDate: cmp.Or(c.outOfDate(), c.rollCall.whyWaiting())}
+	if run := c.ledger.Settings(); run.GetValues() > 0 && run.Pipeline.GetMicrobatches() > 0 {
+		status.Overlap = &run.Pipeline.Overlap
+	}
 	status.Leading = isClosed(c.rollCall.overdue) && (c.awaitsRecipe() || c.ledger.Leads() && !isClosed(c.rollCall.over))
 	c.mu.Lock()
 	defer c.mu.Unlock()

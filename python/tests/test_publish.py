@@ -89,6 +89,23 @@ def publish(run, folder, script):
     return swarmweave.daemon.run("publish", str(folder), *flags, "python", "train.py")
 
 
+@pytest.mark.parametrize(
+    ("overlap", "command"), [(False, ["swarmweave-train"]), (True, ["python", "-m", "swarmweave.train"])]
+)
+def test_the_ready_trainer_is_not_published_with_another_overlap_than_its_pipelines(code, overlap, command):
+    def publish_with(overlap):
+        (code / "train.toml").write_text("overlap = true" * overlap, encoding="utf-8-sig")
+        flags = [f"--dir={run.dir / 'coordinator-0'}", "--by=Ada"]
+        return swarmweave.daemon.run("publish", str(code), *flags, *command, "run", "./train.toml")
+
+    with swarmweave.LocalSwarm(stages=2, microbatches=2, activation_bytes=100) as run:
+        recipe = {"tensors": [{"name": "w", "shape": [4]}], "overlap": overlap}
+        run.add_peer("ada").check_recipe(recipe | {"stage": 0}, recipe | {"stage": 1})
+        with pytest.raises(swarmweave.Error, match="keeps the overlap"):
+            publish_with(not overlap)
+        assert "The code runs from" in publish_with(overlap)
+
+
 def test_a_lock_is_for_the_volunteers_indexes_and_pythons(run, code, tmp_path, monkeypatch):
     def pinned(**pythons_of_index):
         for index, pythons in pythons_of_index.items():
