@@ -17,4 +17,4 @@ Each local step takes the factor from the status, which it asked for anyway. Rec
 ## What it leaves
 
 The outer optimizer's momentum is not scaled, so a new factor takes full effect as that decays, just as a scheduler's change does.
-With overlap, the local steps that run before their step opens have the last one's factor.
+Local steps that had another factor than their step's [are taken anew](bugs/local-steps-in-a-pause-keep-the-old-factor.md).

@@ -52,6 +52,8 @@ type Request struct {
 	// Stage, with a hand-in that has no State, is the only one in which it may count. Without it,
 	// the first hand-in after a move is stale.
 	Stage *uint32 `json:"stage,omitempty"`
+	// LearningRateFactor, with a hand-in of local steps, is the one that they had. It counts in no step with another.
+	LearningRateFactor float64 `json:"learning_rate_factor,omitempty"`
 	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional,
 	// except at step 0 of a stage whose recipe has settings. With no State, it is that of the step before a hand-in's.
 	History string `json:"history,omitempty"`

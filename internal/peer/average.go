@@ -189,6 +189,7 @@ func (c *call) preview(input member.Input, layout vector.Layout) (end func()) {
 // mayPreview comes before the hand-in is bound.
 func (c *call) mayPreview() bool {
 	if c.State == nil && c.Stage != nil {
+		c.state.NoteFactor(c.Step, c.LearningRateFactor)
 		return c.state.BindStage(c.Step, *c.Stage)
 	}
 	return c.stale() == nil
@@ -199,7 +200,7 @@ func (c *call) stale() error {
 	if at := c.basis(); c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
 		return nil
 	}
-	return c.movedTo(c.member.Schedule().Stage, "this peer has been moved, or its state has come into doubt. It is now in")
+	return c.movedTo(c.member.Schedule().Stage, "this peer has been moved, its state has come into doubt, or its local steps had another factor. It is now in")
 }
 
 // presumeStage has values that name no stage count only in the one that their trainer knows.
@@ -217,6 +218,7 @@ func (c *call) movedTo(stage uint32, words string) error {
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.
 func (c *call) bind() error {
+	c.state.NoteFactor(c.Step, c.LearningRateFactor)
 	if c.State != nil {
 		if c.state.Bind(time.Now(), c.trainer()) {
 			return nil

@@ -12,4 +12,4 @@
 
 **Test.** `test_the_organisers_factor_is_on_the_rate_of_the_local_steps`, and `test_an_older_releases_receipt_has_its_factor_on_the_outer_step`.
 
-**Cost.** A field in the schedule, the receipt and the status. Local steps that were taken before the command, also in a pause, keep the old factor.
+**Cost.** A field in the schedule, the receipt and the status. Local steps that were taken before the command, also in a pause, [kept the old factor at first](local-steps-in-a-pause-keep-the-old-factor.md).

@@ -10,6 +10,7 @@ from test_slow_lines import adam, assert_same, loss_of, new_model
 
 import swarmweave
 from swarmweave.local_swarm import OVERVIEW
+from swarmweave.peer import in_background
 from swarmweave.torch import DiLoCo, Optimizer
 
 
@@ -81,8 +82,30 @@ def test_the_organisers_factor_is_on_the_rate_of_the_local_steps(swarm_of):
         assert_same([model], alone)
 
 
+@pytest.mark.parametrize("overlap_until", [0, 2])
+def test_no_local_step_of_a_pause_counts_under_a_factor_that_is_set_in_it(swarm_of, overlap_until):
+    def train():
+        while optimizer.steps < 2:
+            optimizer.zero_grad()
+            model.weight.sum().backward()
+            optimizer.step()
+
+    swarm, ada = swarm_of(None, "ada")
+    torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+    optimizer = DiLoCo(ada, model, sgd(model, 1), sgd(model, 1), local_steps=3, overlap_until=overlap_until)
+    swarm.control("pause")
+    training = in_background(train)
+    ada._await(lambda status: status.handed_in, "the hand-in")
+    assert swarm.control("set", learning_rate_factor=0.5) == "That holds from step 1."
+    swarm.control("resume")
+    training.result()
+    assert [(receipt.aborted, receipt.learning_rate_factor) for receipt in swarm.receipts()] == [("", 0.5)] * 2
+    assert model.weight.item() == -2 * 3 * 0.5
+
+
 def test_an_older_releases_receipt_has_its_factor_on_the_outer_step(swarm_of):
     def as_older(op, **request):
+        request.pop("learning_rate_factor", None)
         (reply := call(op, **request)).get("receipt", {}).pop("factor_announced", None)
         reply.get("status", {}).pop("learning_rate_factor", None)
         return reply

@@ -15,6 +15,7 @@ class HandIn:
     gradient: Gradient
     weight: float = 0
     samples: list[int] = field(default_factory=list)
+    factor: float | None = None  # the organiser's, on all its local steps
 
 
 def compute(draw: Draw, model: nn.Module, call: Json) -> HandIn | None:
@@ -46,7 +47,7 @@ class Worker:
         self.is_new = True  # it has just loaded the run's state
         self.loaded = 0  # the updates in that
 
-    def hand_in(self, step: int) -> HandIn | None:
+    def hand_in(self, step: int, factor: float) -> HandIn | None:
         """All its batches for the step count, but those that are not finite and those on a false guess."""
         draw, state, parts = self.draw, self.states[step - 1], []
         for call in (calls := self.life.find("call", step=step)):
@@ -77,7 +78,7 @@ class LocalWorker(Worker):
         super().__init__(draw, life, states)
         self.inner = State(model := task.new_model(draw), task.new_optimizer(draw, model))
 
-    def hand_in(self, step: int) -> HandIn | None:
+    def hand_in(self, step: int, factor: float) -> HandIn | None:
         calls, result = collections.deque(self.life.find("call", step=step)), None
         while calls:
             require(not result, f"{self.life.name} has thrown away local steps of step {step}")
@@ -88,7 +89,7 @@ class LocalWorker(Worker):
                 self.is_new = False
             updates = self.states[step - 2].updates + 1 if is_guess else self.states[step - 1].updates
             result = self._take_local_steps(calls, step, updates)
-            if (is_guess and step - 1 not in self.counted) or not result.weight:
+            if (is_guess and step - 1 not in self.counted) or not result.weight or result.factor != factor:
                 result = None
         return result
 
@@ -100,9 +101,13 @@ class LocalWorker(Worker):
         while calls and taken < draw.local_steps:
             call = calls.popleft()
             require_weights(call, [task.flat(self.inner.model)], f"{self.life.name} in local step {taken} of {step}")
-            if part := compute(draw, start, call):
+            if (part := compute(draw, start, call)) or not draw.scaler:
                 later = self.life.notes[self.life.notes.index(call) :]
                 self.inner.factor = next((note["factor"] for note in later if note["kind"] == "status"), 1)
+                if result.factor not in (None, self.inner.factor):
+                    return HandIn([])
+                result.factor = self.inner.factor
+            if part:
                 self.inner = self.inner.stepped(
                     part.gradient, rate(draw, updates * draw.local_steps + taken), draw.clip
                 )
@@ -145,8 +150,8 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
 
 
 def _counted(draw: Draw, receipt: Json, workers: list[Worker]) -> list[HandIn]:
-    step, counted = receipt["step"], []
-    offered = {worker: hand_in for worker in workers if (hand_in := worker.hand_in(step))}
+    step, factor, counted = receipt["step"], receipt["learning_rate_factor"], []
+    offered = {worker: hand_in for worker in workers if (hand_in := worker.hand_in(step, factor))}
     for member in () if receipt["aborted"] else receipt["listed"]:
         name, weight = member["name"], member["weight"]
         for worker in workers:

@@ -1,14 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A binding has the stage for which each step's hand-in was computed, if the trainer said.
-type binding struct{ madeIn map[uint64]uint32 }
+// A binding has what each step's hand-in was computed for, as far as the trainer said.
+type binding struct {
+	madeIn   map[uint64]uint32  // the stage
+	madeWith map[uint64]float64 // the organiser's factor on its local steps
+}
 
 // rebind withdraws a hand-in that was computed for another stage or edition than a schedule's, which may be nil.
 func (r *Replica) rebind(s *pb.Schedule) {
@@ -21,11 +25,23 @@ func (r *Replica) rebind(s *pb.Schedule) {
 		delete(r.madeIn, s.Step)
 	}
 	maps.DeleteFunc(r.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
+	maps.DeleteFunc(r.madeWith, func(step uint64, _ float64) bool { return step+1 < s.Step })
 }
 
 // fits reports whether what the trainer has computed for a stage may count in a schedule's step. Any vector does that needs no state.
 func (r *Replica) fits(stage uint32, s *pb.Schedule) bool {
-	return stage == s.Stage && (r.trainer.At == nil || r.suits(s))
+	factor := cmp.Or(s.LearningRateFactor, 1)
+	return stage == s.Stage && cmp.Or(r.madeWith[s.Step], factor) == factor && (r.trainer.At == nil || r.suits(s))
+}
+
+// NoteFactor comes before a hand-in is bound. One with the factor 0 fits any.
+func (r *Replica) NoteFactor(step uint64, factor float64) {
+	if r.madeWith == nil {
+		r.madeWith = map[uint64]float64{}
+	}
+	if _, bound := r.madeIn[step]; !bound {
+		r.madeWith[step] = factor
+	}
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.

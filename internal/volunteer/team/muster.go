@@ -24,11 +24,12 @@ type purpose struct {
 	op, history    string
 	step, after    uint64
 	stage          int
+	factor         float64
 	hasState, idle bool
 }
 
 func (c *call) purpose() purpose {
-	p := purpose{op: c.Op, step: c.Step, idle: c.Idle}
+	p := purpose{op: c.Op, step: c.Step, idle: c.Idle, factor: c.LearningRateFactor}
 	if c.State != nil {
 		p.hasState, p.stage, p.after, p.history = true, c.State.Stage, c.State.Step, c.History
 	} else if c.Stage != nil {

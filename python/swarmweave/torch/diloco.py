@@ -89,7 +89,9 @@ class DiLoCo(Wrapper):
             _beginnings.pop(scheduler, None)
         described = recipe.describe(self._local, 0, saved=False)["settings"]
         inner_settings = {
-            f"inner.{name}": text for name, text in described.items() if not name.startswith(("config", "adapters"))
+            f"inner.{name}": text
+            for name, text in described.items()
+            if not name.startswith(("config", "adapters", "layer."))
         }
         settings = {**(settings or {}), **inner_settings, "local_steps": local_steps}
         self._first_masters = self._masters = _masters(inner)
@@ -186,8 +188,13 @@ class DiLoCo(Wrapper):
             self._outer.load_state_dict({})
             self._set_out()
             return None
-        if (status := self._peer.status()).joined:
+        if (status := self._peer.status()).joined and status.learning_rate_factor != self._factor:
             self._factor = status.learning_rate_factor
+            if self._taken:  # the peer would refuse them
+                log.warning("the organiser has set another factor, so the local steps start anew")
+                self.load_state_dict({})
+                return None
+        self._outer.part.local_factor = self._factor
         self._take_local_step(weight)
         # A peer that the swarm has left behind starts anew with the others, or it would be late in every step.
         if self._taken < self._local_steps and status.step <= self.next_step:

@@ -82,7 +82,8 @@ class Part:
         self.overlaps = False  # whether it is a stage of a pipeline with overlap
         self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
         self.is_outer = False  # whether its gradients are the changes of local steps
-        self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
+        self.local_factor: float | None = None  # the organiser's, as those have had it
+        self.own_weight = 0.0  # that of its last hand-in
         self.estimates = norms.of(self.module)
         self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
         self._places = _places(self.optimizer)

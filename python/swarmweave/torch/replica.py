@@ -327,6 +327,7 @@ class Replica:
         self.part.is_idle = weight == 0
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
         hand_in = holding.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
+        hand_in["learning_rate_factor"] = self.part.local_factor
 
         def average() -> Json:
             with holding:
