@@ -197,3 +197,19 @@ def test_a_sharded_model_is_declined_by_name():
             Part(model, torch.optim.SGD(model.parameters()))
     finally:
         torch.distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_in_16_bits_all_trainers_update_with_the_first_ones_kernel(swarm_of, together, tmp_path, has_weights):
+    def train(peer, fused):
+        model = nn.Linear(64, 64).bfloat16()
+        optimizer = Optimizer(peer, model, torch.optim.AdamW(model.parameters(), fused=fused))
+        while optimizer.steps < 6:
+            optimizer.zero_grad()
+            model(torch.randn(3, 64).bfloat16()).square().mean().backward()
+            optimizer.step()
+        return optimizer.part.digest()
+
+    safetensors.torch.save_model(nn.Linear(64, 64).bfloat16(), tmp_path / "model.safetensors")
+    _, *peers = swarm_of(None, "ada", "ben", weights=tmp_path if has_weights else None)
+    assert len(set(together(train, peers, [True, False]))) == 1

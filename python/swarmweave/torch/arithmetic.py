@@ -16,6 +16,7 @@ LONG = 1 << 14
 NORMS = (torch.norm, torch.Tensor.norm, torch.linalg.vector_norm)
 # A fused kernel on a GPU takes 1 - beta in float32. It may be off by so much: half of a sketch's tolerance.
 MOST_BETA_ERROR = 1.5e-5
+FUSED_ANYWHERE = (torch.optim.Adam, torch.optim.AdamW, torch.optim.SGD)
 
 _users: set[object] = set()  # of `whole_products`
 _switching, _switch_back = threading.Lock(), contextlib.ExitStack()
@@ -44,6 +45,23 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
         if any(weight.is_cpu and weight.numel() > LONG for weight in weights):
             stack.enter_context(_ExactNorms())
         yield
+
+
+def fused_groups(optimizer: torch.optim.Optimizer) -> list[bool]:
+    """Says which groups have a fused kernel, where that matters: it rounds 16 bits once, and others at each term."""
+    groups = optimizer.param_groups
+    is_coarse = any(weight.requires_grad and weight.element_size() < 4 for g in groups for weight in g["params"])
+    return [bool(group.get("fused")) for group in groups] if is_coarse and type(optimizer) in FUSED_ANYWHERE else []
+
+
+def fuse(optimizer: torch.optim.Optimizer, wanted: object) -> list[bool]:
+    """Takes a state's `fused_groups`, and returns them. An older release's has none."""
+    if not isinstance(wanted, list) or len(wanted) != len(fused_groups(optimizer)):
+        return []
+    for group, is_fused in zip(optimizer.param_groups, map(bool, wanted), strict=False):
+        if is_fused != bool(group.get("fused")):
+            group.update(fused=is_fused or None, foreach=None)
+    return fused_groups(optimizer)
 
 
 @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import threading
 from collections.abc import Iterator
 from dataclasses import InitVar, dataclass
@@ -74,6 +75,7 @@ class Part:
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
         self.updates = 0  # one for each committed step. It is saved too.
+        self.fused = arithmetic.fused_groups(self.optimizer)  # the run's first trainer's. Likewise.
         self.idle_updates = 0  # those that touched no weight. Likewise.
         self.local_offset = 0  # the local steps that earlier editions took, over this one's for each update. Likewise.
         self.edition = 0  # the run's, in the last update. Likewise.
@@ -262,6 +264,8 @@ class Part:
         )
         if offset := self.inherited["optimizer"].get("local_offset") if self.inherited else self.local_offset:
             notes["local_offset"] = offset
+        if self.fused:
+            notes["fused"] = self.fused
         if self.overlaps:
             notes["learning_rate_factor"] = float(self.learning_rate_factor)
         schedule = self.scheduler.state_dict() if self.scheduler else None
@@ -282,7 +286,14 @@ class Part:
             "statistics": {name: True for name, weight in weights.items() if id(weight) in statistics},
         }
 
+    def _take_kernels(self, file: Any) -> None:
+        """Comes before a load, which puts the optimizer's counts where its kernels want them."""
+        saved = json.loads((file.metadata() or {}).get("optimizer", "{}"))
+        self.fused = arithmetic.fuse(self.optimizer, saved.get("fused") if saved else self.fused)
+
     def load(self, path: str) -> None:
+        with checkpoint.opened(path) as file:
+            self._take_kernels(file)
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
         self.learning_rate_factor = notes.get("learning_rate_factor", 1.0)
@@ -308,6 +319,7 @@ class Part:
                 "from a folder that it has written with save_original_format=False"
             )
         self.load(path)
+        self.fused = arithmetic.fused_groups(self.optimizer)
         self.updates, self.local_offset, self.learning_rate_factor = 0, 0, 1.0  # an export has those of its own run
         for name in draws.replaceable(new, surely=False):
             draws.redraw(name, new[name])
@@ -317,6 +329,7 @@ class Part:
         """Loads a state that another peer has made from the organiser's file, and takes its word for nothing."""
         with checkpoint.opened(path) as file:
             self.beginning().check_new(file, checked, has_begun=has_begun)
+            self._take_kernels(file)
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
         self.beginning().complete(self.optimizer)
         self.arithmetic, self.updates, self.idle_updates, self._places = None, 0, 0, _places(self.optimizer)
