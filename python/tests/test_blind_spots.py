@@ -151,7 +151,6 @@ def test_a_nan_in_a_backward_pass_spoils_no_other_microbatch():
         raise Symptom
 
 
-@known_bug("an-exports-statistics-are-one-machines")
 def test_an_export_has_the_statistics_of_all_machines(swarm_of, together, tmp_path):
     def train(optimizer, mean):
         optimizer.part.module(torch.tensor([[-1.0], [1.0]]) + mean)[0].sum().backward()
@@ -166,6 +165,4 @@ def test_an_export_has_the_statistics_of_all_machines(swarm_of, together, tmp_pa
     together(train, optimizers, [2, 4])
     together(swarmweave.Peer.close, peers)
     mean = safetensors.torch.load_file(swarm.export(tmp_path / "export") / "model.safetensors")["running_mean"].item()
-    if mean in (2, 4):
-        raise Symptom
     assert mean == 3

@@ -133,6 +133,9 @@ def test_a_row_that_no_sketch_can_see_is_replaced(swarm_of, together, within_the
     assert not any(receipt.dropped for receipt in swarm.receipts())
 
 
+STATISTICS = "1.running_mean", "1.running_var"
+
+
 def new_normed():
     return nn.Sequential(nn.Linear(256, 8), nn.BatchNorm1d(8), nn.Linear(8, 1))
 
@@ -144,7 +147,10 @@ def test_running_statistics_are_exported_and_are_no_divergence(swarm_of, togethe
     assert not any(receipt.dropped for receipt in swarm.receipts())
     export, late = exported(swarm, tmp_path, 16), train(wrap(swarm.add_peer("cai"), new_normed()), 16)
     for taken in (export, late):
-        assert_same(taken, next(state for state in states if state["1.running_var"].equal(taken["1.running_var"])))
+        means, variances = (torch.stack([state[name] for state in states]) for name in STATISTICS)
+        mean = [means.mean(0), variances.log().mean(0).exp()]
+        torch.testing.assert_close([taken[name] for name in STATISTICS], mean)
+        assert_same(taken | {name: states[0][name] for name in STATISTICS}, states[0])
 
 
 def test_an_export_has_the_statistics_of_a_peer_that_has_computed(swarm_of, together, tmp_path):

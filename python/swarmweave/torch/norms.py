@@ -1,8 +1,8 @@
-"""Estimates the members' running statistics from the results, for a peer whose own have missed steps.
+"""Estimates the members' running statistics from the results, for states and for a peer that has missed steps.
 
 Each member sends how far its own are from the estimate, in units that are alike for all channels, as the coding's error
-is a share of a block's largest value. Any member can mislead that, so it only ever replaces statistics
-that are outdated or have overflowed.
+is a share of a block's largest value. Any member can mislead that, so in a model it only ever replaces
+statistics that are outdated or have overflowed.
 """
 
 import contextlib
@@ -49,6 +49,8 @@ class Estimate:
         self._norm, self._eps = norm, max(norm.eps, 1e-12)
         self.blocks = 1 + math.ceil(2 * norm.running_mean.numel() / BLOCK)  # the first has a mark
         self._missed, self._has_moved, self._is_outdated = 0, False, False
+        self._is_near = False  # the estimate, to this peer's last hand-in. It takes some steps to get there.
+        self._is_shared = False  # the last step's statistics, between this peer and others
         self._put_aside: dict[str, torch.Tensor] = {}  # its own, while the layer is lent the estimate
 
     def begin(self) -> None:
@@ -56,6 +58,7 @@ class Estimate:
         self._seen = self._own()
         self._estimate = self._coded(self._seen).nan_to_num(0, 0, 0)
         self._missed, self._has_moved, self._is_outdated = 0, False, False
+        self._is_shared = False
         self._is_trained = False  # by the batches of its last hand-in, so it is not frozen
         self._before_shown: dict[str, torch.Tensor] = {}
         self._put_aside = {}
@@ -107,27 +110,31 @@ class Estimate:
             self._missed, own = 0, self._own()
         self._seen, (origin, unit) = own, self._frame()
         change = (self._coded(own) - origin) / unit
+        self._is_near = bool((change.abs() <= MOST_CHANGE).all())
         if self._has_moved and change.isfinite().all():
             values[BLOCK - 1] = 1
             values[BLOCK : BLOCK + change.numel()] = change.clamp(-MOST_CHANGE, MOST_CHANGE).flatten()
         return values
 
-    def follow(self, average: torch.Tensor) -> None:
+    def follow(self, average: torch.Tensor, *, has_others: bool = True) -> None:
         """Takes a step's average. What no honest members could have sent is passed over."""
         has_moved, self._has_moved = self._has_moved, False
+        self._is_shared &= not has_moved
         if has_moved:
             self._missed, self._is_outdated = max(0, self._missed - 1), False
         share, (origin, unit) = average[BLOCK - 1].item(), self._frame()
         change = average[BLOCK : BLOCK + origin.numel()].view_as(origin).cpu() / share
         if 0 < share < 2 and change.square().mean().sqrt() < 2 * MOST_CHANGE:  # the coding adds to it
             self._estimate = (origin + unit * change.clamp(-MOST_CHANGE, MOST_CHANGE)).clamp(-1e38, 1e38)
-            if not has_moved:
+            if has_moved:
+                self._is_shared = has_others and self._is_near
+            else:
                 self._missed, self._is_outdated = self._missed + 1, True
 
     def to_save(self) -> dict[torch.Tensor, torch.Tensor]:
         """What a state has in the place of the layer's buffers."""
         has_overflowed = hasattr(self, "_seen") and self._seen.isfinite().all() and not self._own().isfinite().all()
-        return self._buffers() if self._is_outdated or has_overflowed else {}
+        return self._buffers() if self._is_outdated or self._is_shared or has_overflowed else {}
 
     def _buffers(self) -> dict[torch.Tensor, torch.Tensor]:
         norm, (mean, logarithm) = self._norm, self._estimate

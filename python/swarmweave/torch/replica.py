@@ -324,7 +324,7 @@ class Replica:
     def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
         """Copies the gradients, and returns the call that hands them in and waits for the average."""
         rehearse_schedule(self.part)
-        self.part.is_idle = weight == 0
+        self.part.own_weight = weight
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
         hand_in = holding.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
         hand_in["learning_rate_factor"] = self.part.local_factor
@@ -390,7 +390,7 @@ class Replica:
             return
         where = state.stage, state.step
         log.log(logging.DEBUG if is_again else logging.INFO, "has the state of stage %d after step %d", *where)
-        self._seal, self.part.is_idle = Seal(self.part), True
+        self._seal = Seal(self.part)
         self._reach(state)
 
     def _apply(self, reply: Json) -> Receipt:

@@ -16,13 +16,12 @@ class OwnStatistics:
     def __init__(self, part: Part) -> None:
         self._buffers = [buffer.clone() for buffer in part.statistics()]
         self._estimates = [copy.copy(estimate) for estimate in part.estimates]
-        self._is_idle = part.is_idle
 
     @torch.no_grad()
     def restore(self, part: Part) -> None:
         for buffer, kept in zip(part.statistics(), self._buffers, strict=True):
             buffer.copy_(kept)
-        part.estimates, part.is_idle = self._estimates, self._is_idle
+        part.estimates = self._estimates
 
 
 @contextlib.contextmanager

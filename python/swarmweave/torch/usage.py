@@ -6,6 +6,7 @@ After the marks come the part's figures, if it has any, and then what its norm l
 """
 
 import contextlib
+import math
 from collections.abc import Iterator
 
 import torch
@@ -64,8 +65,9 @@ def reading_average(peer: Peer, reply: Json, part: Part) -> Iterator[None]:
     _take(into, part)
     yield
     peer.confirm(reply["result"], into, reply["result_sum"])
+    has_others = not math.isclose(reply["receipt"]["weight"], part.own_weight, rel_tol=1e-6)
     for estimate, average in zip(part.estimates, _take(into, part), strict=True):
-        estimate.follow(average.flatten())
+        estimate.follow(average.flatten(), has_others=has_others)
 
 
 def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:
