@@ -4,8 +4,14 @@
 
 **Found by** a model reading [the project's records](a-loss-uses-a-weight-of-no-stage.md) (K36).
 
-**How it shows.** Without `Part(model=)`, or if it is compiled, the loss trains against values that its own script drew. A cut through a copied model's tied weights is unseen too.
+**How it showed.** Without `Part(model=)`, or if it was compiled, the loss trained against values that its own script drew.
 
-**Why it stays.** To one trainer, a head that was drawn at random looks like a teacher or a perceptual loss that was loaded from a file, and those must work. Replicas could compare such weights in their sketches, which would miss a common seed and a stage of one. That was judged by reading, and not built.
+**Fixed in part.** Layers are noted as torch puts them together, so a stage knows the model that it was cut from, even once the script has dropped that. A compiled loss notes the parameters that it reads, which are looked up afterwards. Both are now refused by name. A teacher is not (`test_a_teacher_is_no_part_of_the_model`).
 
-**Test.** `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` is expected to fail.
+**Left.** Without `model=`: a head that was never in one module with the stage, and a model that was copied or unpickled, whose ties are unseen too. Such a head looks like a teacher that was loaded from a file.
+
+**What lost.** To compare such weights between trainers. A loss may use other ones for each microbatch, as with a head for each task, and sound trainers would then be refused.
+
+**Test.** `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too`, whose last case is expected to fail.
+
+**Cost.** A script that has loaded the right head by itself is refused too. A compiled loss may be compiled twice.

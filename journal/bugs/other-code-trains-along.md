@@ -4,8 +4,13 @@
 
 **Found by** a model reading [the project's records](../41-one-recipe.md) (K42).
 
-**How it shows.** A recipe has tensors and settings, and no code.
+**How it shows.** A recipe has tensors and settings, and no code. Published code is the same for all.
 
-**Why it stays.** `Optimizer` is given gradients, and never sees the loss or a batch, so it has nothing to compute again. A digest of the model's source would miss the loss, and refuse volunteers with another release of torch or transformers. That was judged by reading, and not built. Published code is the same for all.
+**Fixed in part.** A recipe now names the model's first 256 layers of `torch.nn`, with constants such as `eps`, `stride` and `num_heads`. So `Tanh` in the place of `ReLU` is refused. A layer is compared only if both trainers name it, so a fused class and an older run still pass (`test_a_model_with_other_layers_is_refused_but_not_one_with_a_quicker_class`).
+
+**Why the rest stays.** `Optimizer` is given gradients, and never a batch or a loss. A gradient of another loss is also that of the right loss on other labels, so no check of it can tell the two apart.
+A digest of `forward`'s source would refuse activation checkpointing and fused kernels, which are each volunteer's own choice.
 
 **Test.** `test_a_model_that_computes_something_else_is_refused` is expected to fail.
+
+**Cost.** To change such a layer in mid-run takes an edition.

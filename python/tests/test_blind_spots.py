@@ -73,15 +73,52 @@ def test_an_output_of_weights_that_were_changed_and_put_back_is_held():
         raise Symptom
 
 
-@known_bug("an-unwatched-loss-uses-a-foreign-weight")
-def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too(swarm_of):
-    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
-    body, head = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
+def stage_beside(peer, body, loss):
     part = Part(body, torch.optim.SGD(body.parameters()))
-    stage = Stage(ada, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, lambda x, y: (head(x) - y).square().mean())
+    return Stage(peer, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, loss)
+
+
+@pytest.mark.parametrize(
+    ("whole", "backend"),
+    [
+        (nn.Sequential, None),
+        (nn.Sequential, "aot_eager"),
+        pytest.param(lambda *layers: layers, None, marks=known_bug("an-unwatched-loss-uses-a-foreign-weight")),
+    ],
+    ids=["plain", "compiled", "never one model"],
+)
+def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too(swarm_of, whole, backend):
+    def loss(output, labels):
+        return (head(output) - labels).square().mean()
+
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    body, head = whole(nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
+    stage = stage_beside(ada, body, torch.compile(loss, backend=backend, fullgraph=True) if backend else loss)
     with pytest.raises(swarmweave.Error, match="the loss uses"):
         stage.step()
         raise Symptom
+
+
+def test_a_teacher_is_no_part_of_the_model(swarm_of):
+    (_, ada), shared = swarm_of(None, "ada", microbatches=2, activation_bytes=1000), nn.ReLU()
+    student, teacher = (nn.Sequential(nn.Linear(4, 4), shared) for _ in range(2))
+    assert stage_beside(ada, student, lambda x, y: (x - teacher(y).detach()).square().mean()).step().microbatches
+
+
+@pytest.mark.parametrize(
+    ("other", "words"),
+    [({1: nn.Tanh()}, r"layer\.1 is Tanh\(\) in place of ReLU"), ({0: nn.LayerNorm(4, 0.1)}, r"eps=0\.1")],
+)
+def test_a_model_with_other_layers_is_refused_but_not_one_with_a_quicker_class(swarm_of, other, words):
+    def wrap(peer, layers):
+        model = nn.Sequential(*({0: nn.LayerNorm(4), 1: nn.ReLU()} | layers).values())
+        return Optimizer(peer, model, torch.optim.SGD(model.parameters()))
+
+    _, ada, ben = swarm_of(None, "ada", "ben")
+    wrap(ada, {})
+    with pytest.raises(errors.WrongRecipe, match=words):
+        wrap(ben, other)
+    wrap(ben, {0: type("Fused", (nn.LayerNorm,), {"__module__": __name__})(4), 1: nn.ReLU(inplace=True)})
 
 
 @known_bug("other-code-trains-along")

@@ -85,7 +85,9 @@ func compareSettings(theirs, first map[string]string) (differences []string) {
 	isOfAdapters := func(name string) bool { return strings.HasPrefix(name, "adapters.") }
 	isOlder := !slices.ContainsFunc(slices.Collect(maps.Keys(first)), isOfAdapters) // such a release gave none of those
 	for _, name := range slices.Compact(names) {
-		if theirs[name] != first[name] && (!isOlder || !isOfAdapters(name)) {
+		// A trainer names only the layers that it knows, and may have a quicker class in the place of one.
+		isUnknown := strings.HasPrefix(name, "layer.") && (theirs[name] == "" || first[name] == "")
+		if theirs[name] != first[name] && !isUnknown && (!isOlder || !isOfAdapters(name)) {
 			differences = append(differences, fmt.Sprintf("%.120s is %.200s in place of %.200s", name, cmp.Or(theirs[name], "unset"), cmp.Or(first[name], "unset")))
 		}
 	}

@@ -64,7 +64,7 @@ class Part:
         optimized = [id(parameter) for parameter in checkpoint.parameters_of(self.optimizer)]
         self._in_model = {p: in_model[p] for p in optimized if p in in_model}  # the module lacks a criterion's
         own = {*map(id, self.module.parameters()), *optimized}
-        others = () if model is None else model.named_parameters()
+        others = ties.kin_of(self.module) if model is None else model.named_parameters()
         self.outsiders = ties.Outsiders((name, parameter) for name, parameter in others if id(parameter) not in own)
         self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]

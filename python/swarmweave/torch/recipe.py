@@ -6,6 +6,7 @@ import enum
 import functools
 import hashlib
 import inspect
+import itertools
 import logging
 import re
 import weakref
@@ -35,6 +36,7 @@ NOT_CONFIG = {"architectures", "dtype", "torch_dtype", "transformers_version", "
 # These of PEFT's settings change what the same adapters compute.
 SCALES = ("lora_alpha", "alpha", "alpha_pattern", "use_rslora", "scaling")
 EMBEDDINGS = (torch.nn.Embedding, torch.nn.EmbeddingBag)
+MOST_LAYERS = 256  # the later ones mostly repeat these
 # A scheduler's function cannot be compared, but its values can.
 SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 
@@ -223,6 +225,9 @@ def _settings(part: Part) -> Iterator[tuple[str, str]]:
         yield from _scheduler("scheduler", part.scheduler)
     if part.config is not None:
         yield from _config("config", part.config)
+    if not hasattr(part.config, "to_diff_dict"):  # or that decides the layers, whose classes change with the release
+        layers = itertools.islice(setups.torchs_layers(part.module), MOST_LAYERS)
+        yield from ((f"layer.{name}", text) for name, text in layers)
     for name, config in part.adapters.items():
         yield from ((f"adapters.{name}.{key}", _text(value)) for key in SCALES if (value := getattr(config, key, None)))
 

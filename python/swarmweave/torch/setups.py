@@ -16,6 +16,15 @@ WRAPPERS = {
     "DataParallel": "module",
     "DistributedDataParallel": "module",
 }
+# Those that a recipe names, and their constants. Dropout is none, as it may follow a schedule of the script's.
+KINDS_OF_LAYERS = {
+    f"torch.nn.modules.{kind}"
+    for kind in ("activation", "batchnorm", "conv", "instancenorm", "loss", "normalization", "pooling", "transformer")
+}
+CONSTANTS = (
+    *("activation", "approximate", "negative_slope", "dim", "eps", "num_groups", "num_heads", "norm_first"),
+    *("kernel_size", "stride", "padding", "padding_mode", "dilation", "label_smoothing"),
+)
 GAINED = re.compile(r"((?:inner\.)?)(optimizer\.\d+\.decoupled_weight_decay|scheduler\.(\d+\.)*_is_initial)")
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -35,14 +44,34 @@ def refuse_shards(module: torch.nn.Module) -> None:
         )
 
 
-def plain_names(module: torch.nn.Module, prefix: str = "", plain: str = "") -> Iterator[tuple[str, str]]:
+def plain_names(module: torch.nn.Module) -> Iterator[tuple[str, str]]:
     """Pairs the name of each tensor within a wrapper with the one that it would have without any."""
-    if prefix != plain:
-        yield from ((prefix + name, plain + name) for name in module._parameters | module._buffers)
+    for layer, prefix, plain in _layers(module):
+        if prefix != plain:
+            yield from ((prefix + name, plain + name) for name in layer._parameters | layer._buffers)
+
+
+def torchs_layers(module: torch.nn.Module) -> Iterator[tuple[str, str]]:
+    """Says what each of torch's own layers computes with its weights, under its plain name."""
+    for layer, _, plain in _layers(module):
+        if type(layer).__module__ in KINDS_OF_LAYERS:
+            own = {key: value for key in CONSTANTS if (value := vars(layer).get(key)) is not None}
+            words = (f"{key}={_constant(value)}" for key, value in own.items())
+            yield plain.rstrip("."), f"{type(layer).__name__}({', '.join(words)})"
+
+
+def _constant(value: Any) -> str:
+    if callable(value):
+        return getattr(value, "__name__", type(value).__name__)
+    return f"{value:g}" if isinstance(value, float) else str(value)
+
+
+def _layers(module: torch.nn.Module, prefix: str = "", plain: str = "") -> Iterator[tuple[torch.nn.Module, str, str]]:
+    yield module, prefix, plain
     holds = {WRAPPERS.get(kind.__name__) for kind in type(module).__mro__ if kind.__module__.startswith("torch.")}
     for name, child in module._modules.items():
         if child is not None:
-            yield from plain_names(child, f"{prefix}{name}.", plain if name in holds else f"{plain}{name}.")
+            yield from _layers(child, f"{prefix}{name}.", plain if name in holds else f"{plain}{name}.")
 
 
 def names_digest(names: Iterable[str]) -> str:

@@ -4,7 +4,8 @@ import collections
 import contextlib
 import itertools
 import threading
-from collections.abc import Iterable, Iterator
+import weakref
+from collections.abc import Iterable, Iterator, Sized
 from typing import Any
 
 import torch
@@ -18,8 +19,12 @@ ADVICE = "give the first stage both, with swarmweave.torch.Ends, or use swarmwea
 
 # Where each module was first put: its parent, and its name there. That is known even once a cut has taken it out.
 Places = dict[torch.nn.Module, tuple[torch.nn.Module, str]]
+Family = weakref.WeakValueDictionary[int, torch.nn.Module]
 
 _watched = threading.local()
+# By id, the layers that each was put together with. They outlast the model, which a script may drop once it is cut.
+_families: dict[int, Family] = {}
+_joining = threading.RLock()
 
 
 def refuse(stage: torch.nn.Module, model: torch.nn.Module) -> None:
@@ -45,6 +50,16 @@ def watching() -> Iterator[Places]:
         del _watched.places
 
 
+def kin_of(stage: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
+    """Lists the weights of the model that a stage was cut from, as far as they are still there."""
+    with _joining:
+        families = {id(family): family for layer in stage.modules() if (family := _families.get(id(layer)))}
+        layers = [layer for family in families.values() for layer in family.values()]
+    for layer in layers:
+        for name, weight in layer.named_parameters(recurse=False):
+            yield f"the {name} {list(weight.shape)} of one of the model's {type(layer).__name__} layers", weight
+
+
 class Outsiders(TorchFunctionMode):
     """Refuses a loss that computes with a weight of the model that its stage lacks, which no load would ever reach."""
 
@@ -52,8 +67,14 @@ class Outsiders(TorchFunctionMode):
         super().__init__()
         self._names = WeakIdKeyDictionary({weight: name for name, weight in weights})
 
-    def watching(self) -> contextlib.AbstractContextManager[Any]:
-        return self if self._names else contextlib.nullcontext()
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        self._traced: list[torch.Tensor] = []  # the compiler can note a weight, but cannot look it up
+        with self if self._names else contextlib.nullcontext():
+            yield
+        while self._traced:
+            if name := self._names.get(self._traced.pop()):
+                raise _lacking(name)
 
     def clear(self) -> None:
         """One loss is enough to watch."""
@@ -61,14 +82,22 @@ class Outsiders(TorchFunctionMode):
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = func(*args, **(kwargs or {}))
-        if torch.compiler.is_compiling() or not torch.is_tensor(result):
-            return result
-        for weight in _read_by(getattr(func, "__name__", ""), args, kwargs):
-            if torch.is_tensor(weight) and (name := self._names.get(weight)):
+        for weight in _read_by(getattr(func, "__name__", ""), args, kwargs) if torch.is_tensor(result) else ():
+            if torch.compiler.is_compiling():
+                if isinstance(weight, torch.nn.Parameter):
+                    self._traced.append(weight)
+            elif torch.is_tensor(weight) and (name := self._names.get(weight)):
                 if not torch._C._is_alias_of(result, weight):  # type: ignore[attr-defined]
-                    raise Error(f"the loss uses {name}, which this stage lacks: give it to its optimizer")
+                    raise _lacking(name)
                 self._names[result] = name  # a view may yet be asked only for its type
         return result
+
+
+def _lacking(name: str) -> Error:
+    return Error(
+        f"the loss uses {name}, which this stage lacks: give it to its optimizer. If it is a teacher's, pass only "
+        "the student as Part(model=...)"
+    )
 
 
 def _read_by(function: str, args: Any, kwargs: Any) -> list[Any]:
@@ -143,8 +172,22 @@ def _path(module: torch.nn.Module, name: str, places: Places) -> str:
 
 
 def _note(parent: torch.nn.Module, name: str, child: torch.nn.Module | None) -> None:
-    if child is not None and hasattr(_watched, "places"):
+    if child is None or torch.compiler.is_compiling():
+        return
+    if hasattr(_watched, "places"):
         _watched.places.setdefault(child, (parent, name))
+    if child._parameters or child._modules or isinstance(child, Sized):  # two models may share one activation
+        with _joining:
+            smaller, larger = sorted(map(_family, (parent, child)), key=len)
+            for key, layer in [] if smaller is larger else smaller.items():
+                _families[key], larger[key] = larger, layer
+
+
+def _family(layer: torch.nn.Module) -> Family:
+    if id(layer) not in _families:
+        _families[id(layer)] = Family({id(layer): layer})
+        weakref.finalize(layer, _families.pop, id(layer))
+    return _families[id(layer)]
 
 
 # It stays, since torch's table of hooks must not change while another thread builds a module.
