@@ -38,14 +38,14 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
 | K34 | fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) |  |
-| K35 | open | [A trainer that names no stage has its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md) | `test_values_that_name_no_stage_do_not_count_in_another_unawares` |
-| K36 | open | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
+| K35 | fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md) |  |
+| K36 | partly fixed | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
 | K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
 | K38 | fixed | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) |  |
 | K39 | fixed | [An optimizer that stops reading its rate misses the organiser's factor](../bugs/a-hidden-rate-misses-the-factor.md) |  |
 | K40 | open | [A change of weights that is undone within a task taints a pipeline](../bugs/an-undone-change-taints-a-pipeline.md) | `test_an_output_of_weights_that_were_changed_and_put_back_is_held` |
-| K41 | open | [An export's running statistics are one machine's](../bugs/an-exports-statistics-are-one-machines.md) | `test_an_export_has_the_statistics_of_all_machines` |
-| K42 | open | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
+| K41 | fixed | [An export's running statistics were one machine's](../bugs/an-exports-statistics-are-one-machines.md) |  |
+| K42 | partly fixed | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
 | K43 | fixed | [One quick key committed alone, if the others computed for longer than the deadline](../bugs/a-quick-key-shuts-the-others-out.md) |  |
 | K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
 | K45 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
@@ -84,7 +84,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K78 | fixed | [An archive's own mishap can pause the run](../bugs/an-archives-mishap-pauses-the-run.md) |  |
 | K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
 | K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
-| K81 | open | [bfloat16 replicas with unlike kernels agree for only 16 steps](../bugs/bfloat16-replicas-part.md) | no test |
+| K81 | fixed | [bfloat16 replicas with unlike kernels agreed for only 16 steps](../bugs/bfloat16-replicas-part.md) |  |
 | K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
 | K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |
 | K84 | partly fixed | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestAPipelineBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
@@ -127,10 +127,8 @@ The proofs and later finds that are not fixed.
 | --- | --- |
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
-| [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | no test |
+| [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
-| [An upgraded run takes an edition that adds a key to the model's configuration](../bugs/an-upgraded-run-takes-an-added-key.md) | `TestAnUpgradedRunsEditionAddsNothingToItsModel` |
-| [DiLoCo's steps that were computed in a pause keep the old factor](../bugs/local-steps-in-a-pause-keep-the-old-factor.md) | no test |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
