@@ -21,6 +21,7 @@ func (p *Peer) status() *trainer.Status {
 	status.PID = os.Getpid()
 	p.showEdition(status, p.state)
 	status.CountedSteps, status.CountedWeight = p.countedSteps, p.countedWeight
+	status.TrainerAwayS = p.attendance.away(time.Now()).Seconds()
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	if p.stranded {
 		status.Dropped = errStranded.Message
@@ -60,4 +61,35 @@ func inMbit(rate float32) float64 {
 		return float64(rate) * 8 / 1e6
 	}
 	return 0
+}
+
+// attendance is what the trainer's calls show of whether it is alive.
+type attendance struct {
+	open     int
+	endedAt  time.Time
+	hasEnded bool // it has said Last
+}
+
+func (a attendance) away(now time.Time) time.Duration {
+	if a.open > 0 || a.hasEnded || a.endedAt.IsZero() {
+		return 0
+	}
+	return now.Sub(a.endedAt)
+}
+
+// attend notes a call until it is over.
+func (p *Peer) attend(request trainer.Request) (over func()) {
+	if request.Op == trainer.OpStatus { // others ask for that too
+		return func() {}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a := &p.attendance
+	a.open++
+	a.hasEnded = request.Last || a.hasEnded && request.Op == trainer.OpSave
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		a.open, a.endedAt = a.open-1, time.Now()
+	}
 }

@@ -41,6 +41,8 @@ type Volunteer struct {
 	// Resting, unless it is nil, is told why no peer runs and until when, and an empty text when that is over.
 	Resting func(why string)
 	Log     *slog.Logger
+
+	patience time.Duration // with a trainer that makes no call
 }
 
 // A failure is a trainer's, which a new start may mend.
@@ -73,6 +75,7 @@ var errResting = errors.New("the machine's hours or its month's traffic are over
 // Run returns when the trainer has finished, the organiser has stopped the run, ctx ends, or the peer fails.
 func (v Volunteer) Run(ctx context.Context) error {
 	defer v.keepCounting()()
+	v.patience = firstPatience
 	for backoff := firstBackoff; v.await(ctx, v.capEnds); {
 		err := v.prepareAndWork(ctx)
 		failed, isFailure := errors.AsType[failure](err)
@@ -80,6 +83,9 @@ func (v Volunteer) Run(ctx context.Context) error {
 		case isFailure && !IsFatal(failed.error):
 			if failed.counted {
 				backoff = firstBackoff
+			}
+			if errors.Is(failed.error, errHung) {
+				v.patience *= 2
 			}
 			v.Log.Warn("the trainer failed, and will be started again", "error", err, "in", backoff)
 			over := v.tell("waiting after a failure", time.Now().Add(backoff))
@@ -161,8 +167,11 @@ func (v Volunteer) work(ctx context.Context) error {
 // train returns nil unless the trainer has failed by itself, in a run that goes on.
 func (v Volunteer) train(ctx context.Context) error {
 	v.Log.Info("starting the trainer")
-	err := v.Train(ctx)
-	if ctx.Err() != nil {
+	training, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go v.watchTrainer(training, stop)
+	err := v.Train(training)
+	if err = cmp.Or(context.Cause(training), err); ctx.Err() != nil {
 		return nil
 	}
 	status, _ := v.Status(ctx) // without one, the run is taken to go on

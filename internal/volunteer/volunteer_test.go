@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -152,6 +153,52 @@ func TestAScriptThatIsKeptIsStartedAgainEverLaterUnlessItHasLasted(t *testing.T)
 		}, slog.New(slog.DiscardHandler))
 		if !slices.Equal(starts, []float64{0, 1, 3, 124}) {
 			t.Errorf("it starts after %v s", starts)
+		}
+	})
+}
+
+func TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain(t *testing.T) {
+	for name, change := range map[string]func(*trainer.Status){
+		"hangs":              func(*trainer.Status) {},
+		"is in a call":       func(s *trainer.Status) { s.TrainerAwayS = 0 },
+		"rests":              func(s *trainer.Status) { s.Idled = "slow" },
+		"has an hour's step": func(s *trainer.Status) { s.Step = 1 + s.Step/60 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var calledAt atomic.Int64
+				m := newMachine(func(ctx context.Context) error {
+					calledAt.Store(time.Now().Unix())
+					<-ctx.Done()
+					return nil // as a script does that catches the interrupt
+				})
+				m.Status = func(context.Context) (trainer.Status, error) {
+					awayS := time.Now().Unix() - calledAt.Load()
+					status := trainer.Status{Joined: true, Step: uint64(1 + awayS/60), TrainerAwayS: float64(awayS)}
+					change(&status)
+					return status, nil
+				}
+				want := []string{"trains 0s", "left 2h0m0s"}
+				if name == "hangs" {
+					want = slices.Insert(want, 1, "left 30m10s", "trains 30m11s", "left 1h30m21s", "trains 1h30m23s")
+				}
+				m.want(t, 2*time.Hour, want...)
+			})
+		})
+	}
+}
+
+func TestAStagesOnlyTrainerIsStartedAgainIfItHangs(t *testing.T) {
+	testkit.KnownBug(t, "a-hung-script-is-never-restarted", "it still hangs")
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(untilInterrupted), time.Now()
+		m.Status = func(context.Context) (trainer.Status, error) {
+			return trainer.Status{Joined: true, Step: 5, TrainerAwayS: time.Since(began).Seconds()}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+		defer cancel()
+		if testkit.Check(t, m.Run(ctx)); len(m.events) == 2 {
+			t.Error("it still hangs")
 		}
 	})
 }

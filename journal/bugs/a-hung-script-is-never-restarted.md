@@ -4,8 +4,14 @@
 
 **Found by** a model reading [the project's records](../../docs/volunteering.md) (K85).
 
-**How it shows.** `volunteer` restarts only a script that exits. A peer without a trainer can have steps wait until their deadline.
+**How it showed.** `volunteer` restarted only a script that exited, so a machine whose script hung gave nothing more.
 
-**Not tried yet.** Restart a script that has missed many steps without a call.
+**In part fixed.** It restarts one that has made no call for 30 minutes, while its stage has decided eight steps. That time doubles at each such restart, so a script that is only slow gets through.
+A script that has said `last` may take as long as it likes.
 
-**Test.** None.
+**What is left.** With no steps of others to go by, a hang looks like a long step. So a stage's only trainer is left alone, and so are an archive's script, one that has yet to make its first call, and one that hangs with a call open.
+A peer without a trainer can have steps wait until their deadline.
+
+**Tests.** `TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain` and `TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast` pass. `TestAStagesOnlyTrainerIsStartedAgainIfItHangs` is expected to fail.
+
+**Cost.** A script that does something else for half an hour in mid-run is interrupted. `status` has one more field, `trainer_away_s`.
