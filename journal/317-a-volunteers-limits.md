@@ -21,3 +21,25 @@ The capped peer alone leaves the rehearsal. Two volunteers on loopback, limited 
 | 0.2 GB | 196 MB, and no step | 97 MB |
 
 The steps are about 54 MB of that. The rest is over 5%, probably by what flows while the word reaches the conductor.
+
+## A whole life
+
+`scripts/life/limits.py` gives one volunteer a network namespace and every limit at once. It installs a package of 30 MB, fetches data, trains beside two others, rests, returns, spends its cap, and gets a Ctrl-C.
+The kernel's counters, a packet socket and the servers' logs judge it, four times a second. These are one run's figures, on a loaded machine of 32 cores.
+
+| Limit | Measured |
+| --- | --- |
+| `--hours`, by `TZ=JST-9` | Before them 12 kB, and no program. In the 5 s after them 0.9 MB as it left, and then nothing until the next. |
+| `--up-limit-mbit 16` | 16.4 in the fastest second, and 16.0 in the fastest five. |
+| `--down-limit-mbit 24` | **44.7** in the fastest second, and 28.1 in the fastest five. |
+| `--monthly-gb 0.7` | 592 MB in its life. |
+| `HTTP_PROXY` | The index, the package and the data all came through it. |
+| `--bind` | No IPv4 packet from its other address. |
+| `--disk-mb 60` | 48.2 MB at most, beside `code`. |
+| Two large GPUs and a display's | Two trainers, which each saw one large GPU. |
+| Ctrl-C | Exit 0, and no program left. |
+
+The download's excess is 21 Mbit in both windows, so it is one burst: the limiter's half second, and the receive buffers. An earlier run had 76.7 and 33.7, which was [a bug](bugs/a-downloads-buffer-outruns-the-speed-limit.md).
+The GPUs are a stand-in for `nvidia-smi`. A virtual cable has larger packets than a real one, and so counts fewer headers.
+
+`doctor` foretold 4.23 MB a second, and a minute of the volunteer's training took 3.73.

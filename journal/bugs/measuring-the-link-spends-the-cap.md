@@ -10,4 +10,6 @@
 
 **Test.** `TestARehearsalSparesAPeerWithLittleOfItsCapLeft`.
 
-**Left.** Each start of the command has that share anew. Probes within rounds are not bounded so, and the doctor's estimate of a month is as it was.
+**Left.** Each start of the command has that share anew. Probes within rounds are not bounded so.
+
+**The doctor's month** was up to half too low while it was a mean over all peers. It has since gone by the busiest, and [was 13% too high](../317-a-volunteers-limits.md#a-whole-life) against a volunteer's cable. That was one stage, and no pipeline.
