@@ -198,6 +198,9 @@ func (v Volunteer) follow(ctx context.Context, enrolled chan struct{}) {
 			close(enrolled)
 			enrolled = nil
 		}
+		if isPlain := status.Alignment == 1; v.Allowance != nil && isPlain && status.StagePeers > 1 {
+			v.Allowance.Need(4 * int64(status.Values)) // one float32 vector
+		}
 		if err == nil && status.CountedSteps > logged.CountedSteps {
 			logged, loggedAt = status, time.Now()
 			v.Log.Info("progress", "run_at_step", status.Step, "steps_given", status.CountedSteps, "samples_given", fmt.Sprintf("%.0f", status.CountedWeight))

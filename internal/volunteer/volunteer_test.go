@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/volunteer/allowance"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -201,4 +202,17 @@ func TestAStagesOnlyTrainerIsStartedAgainIfItHangs(t *testing.T) {
 			t.Error("it still hangs")
 		}
 	})
+}
+
+func TestAMachineRestsIfItsCapLeavesNoRoomForAStep(t *testing.T) {
+	for values, want := range map[uint64]string{1000: "left 1m2s", 1_000_000: "left 3s"} {
+		synctest.Test(t, func(t *testing.T) {
+			m, began := newMachine(untilInterrupted), time.Now()
+			m.Allowance = testkit.Must(allowance.Open(t.TempDir(), allowance.Terms{Bytes: 1e6, FirstDay: 1}, func() int64 { return 0 }, func(int64) {}))
+			m.Status = func(context.Context) (trainer.Status, error) {
+				return trainer.Status{Values: values, Alignment: 1, StagePeers: 1 + int(time.Since(began).Seconds())}, nil
+			}
+			m.want(t, time.Minute, "trains 0s", want)
+		})
+	}
 }

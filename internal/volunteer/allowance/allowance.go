@@ -66,6 +66,7 @@ type Allowance struct {
 	month, saved Month
 	counted      int64 // of moved
 	reserveBytes int64
+	stepBytes    int64
 	spent        bool
 }
 
@@ -107,8 +108,15 @@ func (a *Allowance) Look(now time.Time) (month Month, spent bool, err error) {
 	}
 	left := a.terms.part(usablePart) - a.month.UsedBytes
 	a.allow(left)
-	a.spent = a.spent || left <= a.reserveBytes
+	a.spent = a.spent || left <= max(a.reserveBytes, a.stepBytes)
 	return a.month, a.spent, err
+}
+
+// Need says what a step moves at least. With less left, the peer would only be cut off in the midst of one.
+func (a *Allowance) Need(stepBytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stepBytes = stepBytes
 }
 
 // reserve is for leaving politely: the archive or a newcomer may still need the states that the peer has saved.
