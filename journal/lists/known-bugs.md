@@ -88,7 +88,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
 | K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |
 | K84 | partly fixed | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestAPipelineBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
-| K85 | open | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | no test |
+| K85 | partly fixed | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | `TestAStagesOnlyTrainerIsStartedAgainIfItHangs` |
 | K86 | fixed | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) |  |
 | K87 | open | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | `TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen` |
 | K88 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | `TestTwoSlowSendersCostNoSoundOwnerItsSlices` |
@@ -108,7 +108,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
 | K103 | partly fixed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
 | K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | no test |
-| K105 | partly fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | no test |
+| K105 | fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
 | K107 | fixed | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) |  |
 | K108 | open | This version is untested on GPUs, macOS and Windows. | no test |
