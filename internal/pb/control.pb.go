@@ -1786,10 +1786,12 @@ type Progress struct {
 	Flows          []*Progress_Flow       `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
 	ResultsMissing uint32                 `protobuf:"varint,2,opt,name=results_missing,json=resultsMissing,proto3" json:"results_missing,omitempty"`
 	// The membership of the result so far, and its digest once it is whole.
-	Tag        uint64 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
-	Digest     []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
-	OnDisk     bool   `protobuf:"varint,5,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
-	DiskFailed bool   `protobuf:"varint,6,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
+	Tag    uint64 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The checksum of a second computation of that digest, or 0.
+	DigestAgain uint32 `protobuf:"fixed32,431,opt,name=digest_again,json=digestAgain,proto3" json:"digest_again,omitempty"`
+	OnDisk      bool   `protobuf:"varint,5,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	DiskFailed  bool   `protobuf:"varint,6,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
 	// Data of two memberships or two hand-ins met. Only a new attempt can settle which counts.
 	Conflict bool `protobuf:"varint,7,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// There is no room for more parts, so the peer should own nothing in this step.
@@ -1865,6 +1867,13 @@ func (x *Progress) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Progress) GetDigestAgain() uint32 {
+	if x != nil {
+		return x.DigestAgain
+	}
+	return 0
 }
 
 func (x *Progress) GetOnDisk() bool {
@@ -3487,12 +3496,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"no_trainer\x18\xe6\x01 \x01(\bR\tnoTrainer\x12\x19\n" +
 	"\aversion\x18\xce\x04 \x01(\tR\aversionB\v\n" +
-	"\t_declared\"\xaf\x06\n" +
+	"\t_declared\"\xd3\x06\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x06R\x03tag\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x17\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\"\n" +
+	"\fdigest_again\x18\xaf\x03 \x01(\aR\vdigestAgain\x12\x17\n" +
 	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\x12\x1f\n" +
 	"\vdisk_failed\x18\x06 \x01(\bR\n" +
 	"diskFailed\x12\x1a\n" +

@@ -9,7 +9,7 @@
 **Cause.** The round compared a peer's digest with the others', but never with its own earlier reports.
 
 **Fix.** A second digest for the same result is a conflict, and the members reduce again.
-An error that is in the only holder's first report is still [an assumption](lone-member-wrong-digest.md), and a new schedule or leader forgets the earlier reports.
+An error in the only holder's first report [is caught otherwise](an-only-holders-wrong-digest-commits.md).
 
 **Tests.** `TestTheOnlyHolderOfAResultIsNotBelievedOnceItsDigestHasChanged` and `TestADigestThatChangesWhileItsOnlyHolderWaitsIsNotCommitted`.
 

@@ -95,6 +95,10 @@ func (r *Round) agree() Decision {
 	if onDisk < r.copies() {
 		return Decision{}
 	}
+	// Other holders would have shown that by now, and who is wrong.
+	if i := slices.IndexFunc(r.peers, func(p peer) bool { return p.hasSay() && p.report.Result.Garbled }); i >= 0 {
+		return r.disagree(&r.peers[i])
+	}
 	return decision
 }
 

@@ -47,6 +47,8 @@ type Result struct {
 	OnDisk, DiskFailed bool
 	// Conflict says that data of two memberships or two hand-ins met, or that the peer has given two digests for one result.
 	Conflict bool
+	// Garbled says that the peer's two computations of the digest differ.
+	Garbled bool
 }
 
 // Report takes a report that was made under the current schedule.

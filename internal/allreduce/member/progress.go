@@ -16,7 +16,7 @@ func (s *step) progress() *pb.Progress {
 	if r := s.result; r != nil {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {
-			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.syncFailed
+			p.Digest, p.DigestAgain, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.digestAgain, r.OnDisk, r.syncFailed
 		}
 		if r.whole() || (!s.IsMember(s.me) && !slices.ContainsFunc(s.dutyOrder, func(t task) bool { return !r.have.Has(t.chunk) })) {
 			p.Norms, p.Measures = s.norms(), s.measures()

@@ -35,6 +35,7 @@ type Result struct {
 	have            vector.Set
 	missing         int
 	digest          vector.Digest
+	digestAgain     uint32     // the checksum of a second computation
 	index           *indexFile // what its chunks must hash to, or nil
 }
 
@@ -88,7 +89,8 @@ func (r *Result) add(chunk int, data []byte) error {
 	r.decode(chunk, data)
 	r.have.Add(chunk)
 	if r.missing--; r.whole() {
-		r.digest = r.name()
+		again := r.name()
+		r.digest, r.digestAgain = r.name(), vector.Checksum(again[:])
 	}
 	return nil
 }

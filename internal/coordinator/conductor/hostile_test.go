@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // Every holder of its results finds them not finite, for as long as it owns any.
@@ -49,5 +50,20 @@ func TestHalfOfTheVotersCannotCommitAResultThatIsNotFinite(t *testing.T) {
 	})
 	if s.outcome.GetDigest() != nil {
 		t.Error("a result commits that only its maker has measured")
+	}
+}
+
+func TestAnOnlyHoldersDigestMustBeThatOfItsSecondComputation(t *testing.T) {
+	s := newScript(t, fastLink)
+	s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+		p := s.holding(seat)
+		p.Digest[31] = 1
+		if p.DigestAgain = vector.Checksum(p.Digest); s.round.Attempt() == 1 {
+			p.Digest[31] = 2
+		}
+		return p
+	})
+	if digest := s.outcome.GetDigest(); digest == nil || digest[31] != 1 {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

@@ -79,6 +79,7 @@ func evidenceIn(p *pb.Progress) commit.Report {
 	report := commit.Report{Result: commit.Result{Tag: p.Tag, OnDisk: p.OnDisk, DiskFailed: p.DiskFailed, Conflict: p.Conflict}}
 	if len(p.Digest) == len(vector.Digest{}) {
 		report.Result.Whole, report.Result.Digest = true, vector.Digest(p.Digest)
+		report.Result.Garbled = p.DigestAgain != 0 && p.DigestAgain != vector.Checksum(p.Digest)
 	}
 	report.Copies, _, _ = vector.ParseSet(p.MirroredSeats)
 	for _, f := range p.Flows {
