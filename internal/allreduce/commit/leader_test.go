@@ -376,6 +376,7 @@ func (w *world) announce() {
 		s.reported, s.lacked, s.copied, s.copyLacked = false, [mostSlices]bool{}, [mostSlices]bool{}, [mostSlices]bool{}
 		s.owing = s.owing && w.planned.owns(i)
 		s.lagging = s.lagging && !retrying
+		w.proposeTerms(i)
 		if retrying && s.arrived {
 			w.expectUntil(i, w.now+commit.RoundTrips) // a result may have spared it the sending
 		}

@@ -50,6 +50,10 @@ func (w *world) canRecode(name) bool { return w.targeted }
 
 func (w *world) recode(i name) {
 	w.optional, w.proposals = true, w.proposals+1
+	if w.refines {
+		w.refine(i)
+		return
+	}
 	next, wasClosed := w.codings, w.round.IsFixed() || w.closure.closed
 	if i == guest {
 		if next.coarseResult = !next.coarseResult; !w.round.RecodeResult(next.resultBits()) {
@@ -68,6 +72,24 @@ func (w *world) recode(i name) {
 	if w.codings, w.changed = next, true; wasClosed {
 		w.breaks("a proposal recoded a closed membership")
 	}
+}
+
+// refine changes one member's coding, or the result's. Which way does not matter to the core.
+func (w *world) refine(i name) {
+	if i == guest {
+		w.codings.coarseResult = !w.codings.coarseResult
+	} else {
+		w.codings.coarse[i], w.seats[i].arrived = !w.codings.coarse[i], false
+	}
+	all := make([]allreduce.Coding, size)
+	for seat := range all {
+		all[seat] = w.codings.coding(seat)
+	}
+	w.say("the bound on the noise recodes %v", i)
+	if w.round.Refine(w.codings.resultBits(), all); w.round.IsRetrying() {
+		w.retried()
+	}
+	w.closure, w.changed = closure{}, true
 }
 
 // noteCoarsening follows a review, in which the core may have made the result coarse so that more can keep it.

@@ -29,6 +29,8 @@ type scope struct {
 	findings bool
 	// targeted gives the round codings, which the planner may change.
 	targeted bool
+	// refines has a bound on the noise change them instead, however far the round has come.
+	refines bool
 	// everyDueTime keeps a hostile world from jumping over the times between the deadline and the last retry.
 	everyDueTime bool
 	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
@@ -59,6 +61,7 @@ var quickScopes = []scope{
 	{name: "hostile, no fault, one proposal", hostile: true, begins: plain, mostProposals: 1, everyDueTime: true},
 	{name: "fair, one fault", begins: plain, mostFaults: 1, findings: true},
 	{name: "hostile, a target, no fault, one proposal", hostile: true, targeted: true, begins: plain, mostProposals: 1},
+	{name: "fair, a bound on the noise, no fault, one refinement", targeted: true, refines: true, begins: plain, mostProposals: 1},
 }
 
 var largeScopes = []scope{
@@ -73,6 +76,7 @@ var largeScopes = []scope{
 	{name: "hostile, a target, one fault, one proposal", hostile: true, targeted: true, begins: plain, mostFaults: 1, mostProposals: 1},
 	{name: "fair, a target, one fault", targeted: true, begins: plain, mostFaults: 1},
 	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
+	{name: "hostile, a bound on the noise, one fault, one refinement", hostile: true, targeted: true, refines: true, begins: plain, mostFaults: 1, mostProposals: 1},
 	{name: "fair, two faults", begins: plain, mostFaults: 2},
 	{name: "hostile, two slices, no fault, one proposal", hostile: true, begins: twoPlain, mostProposals: 1},
 	{name: "fair, two slices with mirrors, one fault", begins: twoMirrored, mostFaults: 1, findings: true},
