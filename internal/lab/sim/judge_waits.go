@@ -21,23 +21,26 @@ const usualMicrobatches = 20
 // A work is the time in which a trainer at its usual speed does a pass of a microbatch beyond those. Nobody waits in it.
 type work struct {
 	span
-	step uint64
+	step  uint64
+	stage int
 }
 
 func (j *judge) noteWork(at pass, takes time.Duration) {
 	if j.w.dealsLong && at.microbatch >= usualMicrobatches {
-		j.extraWork = append(j.extraWork, work{span{j.w.now, j.w.now + takes}, at.step})
+		j.extraWork = append(j.extraWork, work{span{j.w.now, j.w.now + takes}, at.step, at.stage})
 	}
 }
 
-// workIn takes the first and the last of some steps.
-func (j *judge) workIn(from, to uint64) (spans []span) {
+// workIn takes the first and the last of some steps. All stages wait for the busiest, and work beside it, so only that one's counts.
+func (j *judge) workIn(from, to uint64) []span {
+	var byStage [mostStages][]span
 	for _, w := range j.extraWork {
 		if from <= w.step && w.step <= to {
-			spans = append(spans, w.span)
+			byStage[w.stage] = append(byStage[w.stage], w.span)
 		}
 	}
-	return spans
+	ever := span{0, j.w.now}
+	return slices.MinFunc(byStage[:], func(a, b []span) int { return cmp.Compare(ever.outside(a), ever.outside(b)) })
 }
 
 // A stepClock starts when the conductor in office hears that a trainer asks for microbatches.

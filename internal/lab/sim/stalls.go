@@ -15,6 +15,7 @@ type vigil struct {
 	isArchiveLost bool // for good
 	respiteStep   uint64
 	respiteAt     time.Duration
+	joinerAt      time.Duration // when one was last seen in it
 }
 
 // endStalls revokes an archive that is gone for good, once a stage waits for it, or a step has aborted for want of it.
@@ -49,7 +50,7 @@ func (w *world) revokeLostArchives(advice string) {
 }
 
 // noteRespite takes a time in which `status` says that a pipeline pauses for a joiner. It may do so for ten deadlines before a step,
-// if the last step had under three members and went without one.
+// if the last step had under three members, and some other peer of the stage has lately lacked its state.
 func (j *judge) noteRespite(stage uint32, lasts time.Duration) {
 	w := j.w
 	step := w.ledger.openStep(int(stage))
@@ -61,9 +62,23 @@ func (j *judge) noteRespite(stage uint32, lasts time.Duration) {
 		j.stalls[key] = span{cmp.Or(j.stalls[key].from, w.now-lasts), w.now + lasts}
 	}
 	if w.respiteStep != step {
-		w.respiteStep, w.respiteAt = step, w.now
+		w.respiteStep, w.respiteAt, w.joinerAt = step, w.now, w.now
+	}
+	if j.hasJoiner(stage, step) || !j.isQuiet(deafAfter) { // amid faults, the conductor may not have heard that it is done
+		w.joinerAt = w.now
+	}
+	if w.now-w.joinerAt > deafAfter {
+		j.violate(deadlines, "stage %d pauses before step %d, though nobody has lacked its state for %v", stage, step, w.now-w.joinerAt)
 	}
 	if w.now-w.respiteAt > 10*w.deadline() {
 		j.violate(deadlines, "stage %d has paused for %v before step %d", stage, w.now-w.respiteAt, step)
 	}
+}
+
+// hasJoiner goes by the trainers' own states.
+func (j *judge) hasJoiner(stage uint32, step uint64) bool {
+	return slices.ContainsFunc(j.w.ledger.placed(int(stage), step), func(id uint64) bool {
+		p := j.w.running(id)
+		return p != nil && (p.isForger() || p.trainer.model.at == nil || p.trainer.model.at.Stage != stage || p.trainer.model.at.Step+1 < step)
+	})
 }
