@@ -42,6 +42,7 @@ LIES = {
     rounds.true_average: lambda e, call, r: r["members"].remove(max(r["members"], key=lambda m: m["weight"])),
     rounds.same_bytes: lambda e, call, r: call.update(got="00"),
     rounds.told_the_truth: lambda e, call, r: call["reply"].update(hand_in="00"),
+    rounds.only_the_spare_rest: lambda e, call, r: r["members"].pop(),
     rounds.slices_cover: lambda e, call, r: r["slices"][0].update(to=r["slices"][0]["to"] + 1),
     rounds.within_deadline: lambda e, call, r: delay(e, r["step"]),
     rounds.hard_end: lambda e, call, r: delay(e, r["step"]),
@@ -76,6 +77,7 @@ OF_STATES = {
 }
 OF_MICROBATCHES = {
     rounds.no_stage_holds_the_others_up: lambda e, call, r: hand_in_late(e, r),
+    admission.small_batches_are_small: lambda e, call, r: r.update(aborted="only 1 of 9 microbatches were done"),
     training.all_or_none: lambda e, call, r: r.update(aborted="by itself"),
     training.stored_together: lambda e, call, r: e["listing"].append({"name": "", "asked_at": float("inf"), "steps": []}),
     training.true_norm: lambda e, call, r: r.update(norm=r["norm"] * 1.001),

@@ -52,12 +52,14 @@ def _shares(receipt: Json, tokens: int, worked: Worked) -> list[Shares]:
         share = tokens / receipt["weight"]
         for shares, numbers in zip(both, worked(receipt, member["name"]), strict=True):
             shares |= dict.fromkeys(numbers, share)
+    assert len(both[0]) == receipt["microbatches"] - lost >= lost, (receipt, both)
     return both
 
 
 def _give_gradients(model: Any, job: Job, stages: list[list[str]], receipts: list[Json], worked: Worked) -> None:
     """Takes a Llama with a tied head, whose end is therefore in the first stage."""
     counted = [_shares(receipt, job.step_tokens // job.settings.microbatches, worked) for receipt in receipts]
+    assert all(body == counted[0][0] for body, _ in counted), (receipts, counted)
     weights = [model.get_parameter(name) for names in stages for name in names]
     in_body = [shares for names, (shares, _) in zip(stages, counted, strict=True) for _ in names]
     in_end = [counted[0][1]] * len(weights)

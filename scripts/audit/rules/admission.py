@@ -43,3 +43,15 @@ def short_steps_wait(record):
                 last -= {d["name"] for d in earlier.get("dropped", []) if d["reason"] == "silent"}
         if not any(d["name"] in last or record.hand_ins[d["name"], r["step"]] for d in r.get("dropped", [])):
             yield f"{key(r)} was aborted for peers that had long been gone"
+
+
+def small_batches_are_small(record):
+    """A step aborts for want of microbatches only if some stage's remaining trainers have handed in under half of them."""
+    for step in {r["step"] for r in record.receipts.values() if "microbatches were done" in r.get("aborted", "")}:
+        totals = []
+        for r in (r for (_, at), r in record.receipts.items() if at == step):
+            left = record.placed(r["plan"], r["stage"]) - {d["id"] for d in r.get("dropped", [])}
+            calls = (record.hand_ins[record.names.get(peer), step] for peer in left)
+            totals.append(sum(min((c["weight"] for c in own if "accepted" in c), default=0) for own in calls))
+        if 2 * min(totals) >= record.in_force("microbatches", step):
+            yield f"step {step} was aborted for a small batch, though its stages handed in {totals}"

@@ -7,7 +7,7 @@ import math
 from record import claimed, key
 from settings import DEADLINE_S
 
-# Past the deadline: the time for news to travel, and for each retry to move its bytes.
+# Past the deadline: the time for news to travel, and for all retries together to move their bytes.
 NEWS_S, RETRY_S = 2, 2
 # For the earlier stages of a pipeline to finish their microbatches, once a later one has.
 DRAIN_S = 10 * DEADLINE_S
@@ -88,6 +88,15 @@ def has_rested(record, receipt, drop):
     return drop["reason"] == "resting" and drop["id"] in record.resting(receipt["plan"]) and not has_worked
 
 
+def only_the_spare_rest(record):
+    """A receipt passes over a peer of its stage only if that has no work, and three others are named."""
+    for r in record.commits:
+        named = {p["id"] for p in r["members"] + r.get("dropped", [])}
+        for peer in record.placed(r["plan"], r["stage"]) - named:
+            if len(named) < 3 or not has_rested(record, r, {"id": peer, "name": record.names.get(peer), "reason": "resting"}):
+                yield f"{key(r)} names {len(named)} peers, and passes over {record.names.get(peer, peer)}"
+
+
 def slices_cover(record):
     for r in record.commits:
         reserves = [d for d in r.get("dropped", []) if d.get("reserve")]
@@ -123,11 +132,15 @@ def clock_starts(calls):
 
 
 def opened_at(record, receipt, start):
-    """A stage that has fewer than three peers opens no round while its archive is away, and nor do the others of its pipeline."""
+    """A stage that has fewer than three peers opens no round while its archive is away, and nor do the others of its pipeline.
+    That excuses no round that was open before, or that ended meanwhile."""
     stages = range(record.settings.stages) if record.settings.microbatches else [receipt["stage"]]
     if all(len(record.placed(receipt["plan"], stage)) >= 3 for stage in stages):
         return start
-    return max([start, *(away["to"] for away in record.entries["archive_away"] if away["from"] < record.decided_at.get(key(receipt), 0))])
+    for away in sorted(record.entries["archive_away"], key=lambda away: away["from"]):
+        if away["from"] - NEWS_S < start < away["to"] < record.decided_at.get(key(receipt), 0) + NEWS_S:
+            start = away["to"]
+    return start
 
 
 def waits(record):
@@ -143,7 +156,7 @@ def waits(record):
 
 
 def within_deadline(record):
-    for r, wait_s in overruns(record, waits(record), lambda r: record.deadline_s(r["step"]) + NEWS_S + RETRY_S * (r["attempt"] - 1)):
+    for r, wait_s in overruns(record, waits(record), lambda r: record.deadline_s(r["step"]) + NEWS_S + RETRY_S * (r["attempt"] > 1)):
         yield f"{key(r)} took {wait_s:.1f} s in {r['attempt']} attempts"
 
 
@@ -251,9 +264,11 @@ def has_moved_on(record, receipt, name):
 
 
 def took_work_along(record, step, suspects):
-    """Says whether one of them was dropped from a step after its trainer had done a task of it."""
+    """Says whether one of them was dropped from a step after its trainer had done a task of it, and no repeat could make that good:
+    the run has none, or that trainer's microbatches were over."""
     dropped = {d["name"] for (_, at), r in record.receipts.items() if at == step for d in r.get("dropped", [])}
-    calls = {c["id"] for c in record.calls if c["step"] == step and c["name"] in dropped & set(suspects)}
+    theirs = [c for c in record.calls if c["step"] == step and c["name"] in dropped & set(suspects)]
+    calls = {c["id"] for c in theirs if not record.settings.repeats or "tally" in c.get("reply", {})}
     return any(task["call"] in calls for task in record.entries["task"])
 
 
