@@ -446,6 +446,7 @@ func (w *world) comeBack(i name) {
 	w.say("%v is back", i)
 	w.peers[i].faults, w.optional = w.peers[i].faults&^silent|returned, true
 	w.seats[i].presence = commit.Present
+	w.round.Observe(int(i), commit.Present) // package warrant asks for its disk from now on, and not from the next tick
 	if w.notice(i); !w.hostile && i != guest && !w.isMember(i) && !w.isGone(i) && w.toss() {
 		w.admit(i)
 	}
