@@ -119,11 +119,6 @@ func (j *judge) isCurrent(stage uint32, step uint64) bool {
 	return j.rollbacks(stage).Results(step, last.GetStep()-last.Aborts()) == 0
 }
 
-// hasMovedBeforeHalt reports whether a run stands halted, and a key has made its last step in another stage.
-func (j *judge) hasMovedBeforeHalt(id uint64, stage uint32) bool {
-	return j.w.controls.GetComing() != nil && j.w.haltStep > 1 && j.w.ledger.stageOf(id, j.w.haltStep-1, int(stage)) != int(stage)
-}
-
 // checkBoundary holds that an edition begins on a checkpoint that anybody may load, unless that could be computed only once.
 func (j *judge) checkBoundary(edition *pb.Edition, stage uint32) {
 	hasOneComputation := func(stage uint32) bool {

@@ -204,7 +204,7 @@ func (j *judge) checkAlone(id, step uint64, stage uint32) {
 			continue
 		}
 		isOther := func(m *pb.Receipt_Member) bool {
-			return m.Id != id && j.isAtWork(m.Id) && j.w.byID[id] != j.w.archive && !j.hasMovedBeforeHalt(m.Id, stage)
+			return m.Id != id && j.isAtWork(m.Id) && j.w.byID[id] != j.w.archive
 		}
 		if other := slices.IndexFunc(r.Members, isOther); other >= 0 {
 			j.violate(singleWaits, "%s alone is believed for step %d, though %s has trained beside it", j.w.nameOf(id), step, j.w.nameOf(r.Members[other].Id))
