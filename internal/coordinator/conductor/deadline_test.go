@@ -683,6 +683,9 @@ func TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen(t *testing.
 	if s.play(4500*time.Millisecond, trickling(sound, 50)); s.outcome == nil && s.seats[sound].isMember() {
 		t.Errorf("it is undecided after %v", s.elapsed(s.now))
 	}
+	if s.play(scriptedHardEnd+time.Second-s.elapsed(s.now), trickling(sound, 50)); s.outcome == nil {
+		t.Error("it is open past its hard end")
+	}
 }
 
 func TestTheClockOfARoundThatAnOutsiderStartsRunsFromItsHandIn(t *testing.T) {

@@ -180,7 +180,7 @@ func TestALoneMembersWrongDigestIsNotCommitted(t *testing.T) {
 }
 
 func TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost(t *testing.T) {
-	testkit.KnownBug(t, "sound-peers-are-dropped", "the sound member is dropped")
+	testkit.KnownBug(t, "sound-peers-are-dropped", "the sound member is dropped: its upload did not finish")
 	const sound = 3
 	s := newScript(t, fastLink, fastLink, fastLink, slowLink)
 	s.peers[sound].address = ""
@@ -191,7 +191,10 @@ func TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost(t *testing.T) {
 	}
 	s.play(6*time.Second, trickling(sound, 50))
 	if !s.seats[sound].isMember() {
-		t.Errorf("the sound member is dropped: %v", s.seats[sound].drop)
+		t.Errorf("the sound member is dropped: %s", s.seats[sound].drop.GetDetail())
+	}
+	if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.hasMember(sound) && !s.seats[sound].isMember()) {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
 

@@ -65,6 +65,9 @@ func TestABoundOnTheNoiseDropsNoSafeMember(t *testing.T) {
 	if s.play(scriptedDeadline, s.coded(1, true)); s.hasMember(1) && !s.hasMember(0) {
 		t.Error("the safe member is dropped")
 	}
+	if r := s.outcome; len(r.GetMembers())+len(r.GetDropped()) != len(s.peers) || len(r.Dropped) > 1 {
+		t.Errorf("the outcome is %v", r)
+	}
 }
 
 func TestVectorsThatAreHardToCodeAreNotTakenToBeOverTheBoundOnNorms(t *testing.T) {

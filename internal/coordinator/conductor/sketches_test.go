@@ -79,7 +79,9 @@ func TestTheFirstTwoToFindANewLeaderAreNotTiedWhileAThirdIsOnItsWay(t *testing.T
 func aloneOfThree(t *testing.T) *pb.Receipt {
 	s := newScript(t, fastLink, fastLink, fastLink)
 	s.peers[0].sketch, s.peers[1].dead, s.peers[2].dead = sketchOf(1), true, true
-	s.play(2*scriptedDeadline, s.holding)
+	if s.play(2*scriptedDeadline, s.holding); s.hasMember(1) || s.hasMember(2) || (s.hasMember(0) && !s.outcome.Members[0].OnDisk) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
 	return s.outcome
 }
 

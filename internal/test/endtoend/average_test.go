@@ -143,12 +143,15 @@ func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 
 func TestAJoinerGetsAMissedResultBeforeItHasASeat(t *testing.T) {
 	s := newSwarm(t, oneGroup)
-	testkit.KnownBug(t, "a-joiner-fetches-nothing-without-a-seat", "the joiner has no result")
+	testkit.KnownBug(t, "a-joiner-fetches-nothing-without-a-seat", "the joiner has no result in time")
 	s.joinAmidStepTwo(t, func(joiner *volunteer) {
 		ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second) // well within the open step
 		defer cancel()
-		if _, err := joiner.Result(ctx, 1); err != nil {
-			t.Errorf("the joiner has no result: %v", err)
+		_, err := joiner.Result(ctx, 1)
+		if end, _ := ctx.Deadline(); err != nil && !time.Now().Before(end) {
+			t.Error("the joiner has no result in time")
+		} else if err != nil {
+			t.Error(err)
 		}
 	})
 }
@@ -264,10 +267,6 @@ func TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway(t *testing.T) {
 	s.wantAverage(s.handInAll(1, s.volunteers)...)
 	away.stop()
 	for step := uint64(2); step <= 40; step++ {
-		for _, h := range s.handInAll(step, staying) {
-			if <-h.answered; h.err != nil {
-				t.Fatal(h.err)
-			}
-		}
+		s.wantAverage(s.handInAll(step, staying)...)
 	}
 }
