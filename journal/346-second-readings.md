@@ -15,7 +15,7 @@ Where a rule outdated a test or a judge, a model that had written neither read i
 | `judge_archive.go` | It accepts copies that have since gone, and resets its clocks on the product's word. | Replaced, but amid faults it still resets them |
 | The audit's `nothing_lost` | It excuses every unconfirmed member, and demands no archive. | Open |
 | `FuzzHear` | A volunteer no longer sends an archive's reports. With those, a run could stall. | Left: a coordinator strips them, in `sanitize.go` |
-| `TestAPeerThatIsBack…`, in `pipeline` | It lost its case of an interrupted trainer. | Open |
+| `TestAPeerThatIsBack…`, in `pipeline` | It lost its case of an interrupted trainer. | Replaced by `TestTheSumsShowWhatAnInterruptedTrainerHasLost` |
 | `TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse` | Its placement is random, so the planner is not tried with bad volunteers. It also has 30 rounds in place of 18, and lets spoilt steps abort. | Open |
 | `train`, in `endtoend` | Its third peer weighs nothing. | Left |
 
