@@ -52,6 +52,7 @@ Its assertion is the same, and its control still shows a move without the editio
 | `TestARoundEndsSoonAfterItsDeadline…` | A round that never ends | It must end by its hard end. |
 | `TestABoundOnTheNoiseDropsNoSafeMember` | More drops | Only one |
 | The two that use `aloneOfThree` | Dead members, and no disk | Neither |
+| `TestASlowJoinerBesideALoneMemberGetsIn` | Any stall | The lone member must go on. |
 | `TestAJoinerGetsAMissedResultBeforeItHasASeat` | Any error | Only a timeout |
 | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` | Any bytes before the abort | Only the true averages |
 

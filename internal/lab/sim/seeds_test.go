@@ -99,8 +99,12 @@ func TestAnArchivesOwnMishapPausesNoRun(t *testing.T) {
 
 func TestASlowJoinerBesideALoneMemberGetsIn(t *testing.T) {
 	testkit.KnownBug(t, "a-slow-joiner-trails-a-lone-member", "no 2 rounds in a row have answered every peer")
-	if v := Run(8003167, nil, Ties.WithTarget()).Violation; v != nil {
-		t.Error(v)
+	r := Run(8003167, nil, Ties.WithTarget())
+	if r.Violation != nil {
+		t.Error(r.Violation)
+	}
+	if r.Violation != nil && r.Commits < 25 {
+		t.Errorf("the lone member has stalled too, after %d commits", r.Commits)
 	}
 }
 
