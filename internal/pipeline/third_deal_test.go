@@ -27,3 +27,14 @@ func TestANewLeaderDealsNoMicrobatchAThirdTime(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderDealsTheMicrobatchesWhoseDealsWereLostWithTheLast(t *testing.T) {
+	s := uneven(t)
+	s.repeats = true
+	for _, p := range s.peers {
+		p.lie = func(shift *pb.Shift) { shift.Remembers = true }
+	}
+	s.after(3*time.Second, func() { s.stages[0][0].epoch = 1 }) // so it hears no more of the first dealer
+	s.after(5*time.Second, func() { s.replaceDealer(1) })
+	s.wantAll(2 * microbatches / 14)
+}

@@ -160,6 +160,9 @@ func (d *Dealer) findGone(now time.Time, stages [][]Peer) {
 // findLosses calls for a census whenever a peer has given something up. One that is owed waits for what still moves.
 func (d *Dealer) findLosses(now time.Time, stages [][]Peer) {
 	c, losses := &d.census, 0
+	if d.Inherited && !d.unsure {
+		losses++ // the last dealer's last deals may not have arrived
+	}
 	for _, peers := range stages {
 		for _, p := range peers {
 			shift := d.shift(p)
