@@ -282,7 +282,7 @@ func (c *Conductor) Tick(now time.Time) {
 		switch v := c.volunteers[id]; {
 		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
 			c.forget(v)
-		case now.Sub(v.orderedAt) >= c.beat().remind && now.Sub(v.ReportedAt) < forgetAfter:
+		case max(now.Sub(v.orderedAt), now.Sub(v.remindedAt)) >= c.beat().remind && now.Sub(v.ReportedAt) < forgetAfter:
 			c.order(v, now, v.reminder(now))
 		}
 	}

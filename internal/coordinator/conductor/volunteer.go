@@ -37,13 +37,14 @@ type volunteer struct {
 	seatedIn *stage
 
 	commit.Detector
-	conduct   probation.Conduct
-	repose    rest.Repose
-	life      churn.Life
-	backAt    time.Time // when its last quiet spell ended
-	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
-	leftAt    time.Time
-	orderedAt time.Time
+	conduct    probation.Conduct
+	repose     rest.Repose
+	life       churn.Life
+	backAt     time.Time // when its last quiet spell ended
+	behindAt   time.Time // since when it has reported one and the same old schedule; zero if it does not
+	leftAt     time.Time
+	orderedAt  time.Time
+	remindedAt time.Time // other orders, however many, bring it no pace and no schedule
 
 	detour     routes.Detour
 	directions routes.Directions
@@ -187,7 +188,7 @@ func (v *volunteer) dropped(reason pb.Drop_Reason, format string, args ...any) *
 
 // reminder is the order that repeats whatever the peer's reports show it to lack.
 func (v *volunteer) reminder(now time.Time) *pb.Order {
-	if v.seat == nil || v.hello == nil {
+	if v.remindedAt = now; v.seat == nil || v.hello == nil {
 		return &pb.Order{}
 	}
 	return v.seat.order(now)
