@@ -48,8 +48,12 @@ func (f *Flow) HearSender(r *pb.Progress_Flow) {
 	f.copies = int(r.GetCopiesUnsent())
 }
 
-// HearReceiver takes what its receiver says, and for how long both its ends have been awake.
-func (f *Flow) HearReceiver(now time.Time, r *pb.Progress_Flow, awake time.Duration, senderIsGone bool) {
+// HearReceiver takes what its receiver says, and for how long both its ends have been awake. It returns how many parts have
+// arrived since the last report. The first only corrects a guess.
+func (f *Flow) HearReceiver(now time.Time, r *pb.Progress_Flow, awake time.Duration, senderIsGone bool) (arrived int) {
+	if f.IsReported() {
+		arrived = max(0, f.PartsMissing-int(r.GetPartsMissing()))
+	}
 	missing := int(r.GetPartsMissing() + max(r.GetResultsMissing(), r.GetMeansMissing()))
 	if unsent := f.Size() - f.PartsSent - f.ResultsSent; missing <= unsent || missing < f.Missing || f.arrivedAt.IsZero() {
 		f.arrivedAt = now
@@ -59,7 +63,11 @@ func (f *Flow) HearReceiver(now time.Time, r *pb.Progress_Flow, awake time.Durat
 	if senderIsGone {
 		f.PartsSent = max(0, f.Parts-f.PartsMissing) // its own last word would stand for ever
 	}
+	return arrived
 }
+
+// IsReported says whether its receiver has been heard since the last Route.
+func (f *Flow) IsReported() bool { return !f.arrivedAt.IsZero() }
 
 // Route changes a round to a layout, and works out its flows and how far each has come already.
 func (p *Pacer) Route(round forecast.Round, layout forecast.Layout) {

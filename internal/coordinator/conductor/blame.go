@@ -75,14 +75,15 @@ func (i *intake) takes(now time.Time, missing int) float64 {
 // blameIntakes does not wait for its senders to be due to relieve an owner that plainly holds parts up, so that there is time to move
 // its slices, and to do so again if the next owner is no better. That is one which takes them too slowly to have them by
 // the deadline, though other owners have theirs and the pace is no hindrance. Most of its senders must wait for it,
-// unless its downlink has fallen, or the deadline has passed and they have been given time for it.
+// unless its downlink has fallen, or the deadline has passed and it has not proved sound.
 func (s *stage) blameIntakes(now time.Time) {
 	if s.round.IsSettled() || !s.hasTimeToMove(now) {
 		return
 	}
 	left := s.deadline - s.elapsed(now)
+	isOvertime := left < 0 && s.elapsed(s.disturbedAt) < s.deadline/2
 	for _, owner := range s.peers {
-		missing, senders, waiting, isPlain := 0, 0, 0, hasJustFallen(s.down(owner))
+		missing, senders, waiting, isPlain := 0, 0, 0, hasJustFallen(s.down(owner)) || (isOvertime && !s.isSound(now, owner))
 		for _, out := range owner.flows {
 			f, from := out.Back, s.peers[out.To]
 			if f.Parts == 0 || !from.isSender() {
@@ -90,8 +91,8 @@ func (s *stage) blameIntakes(now time.Time) {
 			}
 			missing, senders = missing+f.PartsMissing, senders+1
 			isFree := f.PartsSent == f.Parts || s.down(owner).Full || f.Rate*s.deadline.Seconds() > s.partsBytes(f, f.Parts)
-			if f.PartsMissing > 0 && from.owed.hasServedOne && isFree && !from.IsQuiet(now) {
-				waiting, isPlain = waiting+1, isPlain || (left < 0 && from.repairs && s.elapsed(s.disturbedAt) < s.deadline/2)
+			if f.PartsMissing > 0 && from.owed.done > 0 && isFree && !from.IsQuiet(now) {
+				waiting++
 			}
 		}
 		if waiting == 0 || !s.owns(owner) || !s.canReceive(now, owner) || (left > s.deadline/2 && !isPlain) {
@@ -141,14 +142,14 @@ func (s *stage) blameUploads(now time.Time) {
 }
 
 // isSound goes by the parts that have arrived. It reports whether an owner has taken all of some sender's in good time, and keeps
-// at most one waiting that has served another owner. One that has only just caught up is no witness: a slow downlink may take
+// at most one waiting that has got more to other owners. One that has only just caught up is no witness: a slow downlink may take
 // its senders in turn.
 func (s *stage) isSound(now time.Time, owner *seat) bool {
 	witnesses, accusers := 0, 0
 	for _, out := range owner.flows {
 		switch from := s.peers[out.To]; {
 		case out.Back.Parts == 0 || !from.isSender():
-		case out.Back.PartsMissing > 0 && from.owed.hasServedOne:
+		case out.Back.PartsMissing > 0 && from.owed.done > out.Back.Parts-out.Back.PartsMissing:
 			accusers++
 		case out.Back.PartsLeft() == 0 && now.Sub(from.trailedAt) > commit.RoundTrips:
 			witnesses++

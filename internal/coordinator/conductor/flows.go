@@ -68,7 +68,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	}
 	for _, f := range seat.flows {
 		other := s.peers[f.To]
-		f.Back.HearReceiver(now, reported[f.To], other.awakeWith(now, seat), other.gone != nil)
+		other.margin.arrived += f.Back.HearReceiver(now, reported[f.To], other.awakeWith(now, seat), other.gone != nil)
 		f.HearSender(reported[f.To])
 		s.inherited = s.inherited || (s.hasTarget() && f.PartsSent > 0 && seat.contributes()) // it previews its input
 	}

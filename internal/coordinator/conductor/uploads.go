@@ -13,19 +13,21 @@ import (
 // A margin is how far a member is ahead of the pace that the deadline asks, in the time in which nobody held it up.
 // It outlasts every layout, so churn shelters no straggler. It is at most a hiccup, so neither does a quick start.
 type margin struct {
-	by time.Duration
-	at time.Time
+	by      time.Duration
+	at      time.Time
+	arrived int // parts, since then
 }
 
 func (m *margin) add(by time.Duration) { m.by = min(m.by+by, longestHiccup) }
 
 // A backlog is what a member has yet to deliver, in chunks.
 type backlog struct {
-	parts int
-	held  int // those of the parts that wait for somebody else
-	all   int // the parts, and the results that share the uplink with them
-
-	hasServedOne bool // some owner has all of its parts
+	parts   int
+	held    int // those of the parts that wait for somebody else
+	known   int // those that a fit owner has said that it lacks
+	all     int // the parts, and the results that share the uplink with them
+	arrived int // the parts that it no longer owes
+	done    int // the parts for the owners that have all of theirs
 }
 
 func (s *stage) backlogOf(seat *seat, owns, unfit []bool) (b backlog) {
@@ -33,12 +35,16 @@ func (s *stage) backlogOf(seat *seat, owns, unfit []bool) (b backlog) {
 	for _, f := range seat.flows {
 		if b.parts, results = b.parts+f.PartsLeft(), results+f.ResultsLeft(); unfit[f.To] {
 			b.held += f.PartsLeft()
+		} else if f.IsReported() {
+			b.known += f.PartsLeft()
 		}
-		b.hasServedOne = b.hasServedOne || (owns[f.To] && f.Parts > 0 && f.PartsLeft() == 0 && s.peers[f.To].progress != nil)
+		if b.arrived += f.Parts - f.PartsLeft(); owns[f.To] && f.PartsLeft() == 0 && s.peers[f.To].progress != nil {
+			b.done += f.Parts
+		}
 	}
 	// The owners may have to hear of a weight of 0 from a schedule.
 	if times := s.outlook.Members[seat.index]; !seat.contributes() || times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2 {
-		b.held = b.parts
+		b.held, b.known = b.parts, 0
 	}
 	if b.parts > 0 {
 		b.all = b.parts + results
@@ -67,7 +73,7 @@ func (s *stage) countUploads(now time.Time) {
 			s.updateMargin(now, seat, owed)
 		}
 		seat.wasHeld, seat.owed = seat.wasHeld || owed.held > 0, owed
-		mayCount := seat.Known() && (seat.isMember() || seat.isOutFor(pb.Drop_REASON_SILENT))
+		mayCount := !seat.margin.at.IsZero() && (seat.isMember() || seat.isOutFor(pb.Drop_REASON_SILENT))
 		seat.repairs = mayCount && (seat.wasHeld || s.isDisturbed()) && !s.causesRepairs(seat, working) && seat.margin.by >= 0
 		s.round.Propose(seat.index, s.terms(seat))
 	}
@@ -76,15 +82,21 @@ func (s *stage) countUploads(now time.Time) {
 func (s *stage) updateMargin(now time.Time, seat *seat, owed backlog) {
 	from := latest(seat.handedInAt, s.round.StartedAt())
 	passed := max(0, now.Sub(latest(seat.margin.at, from)))
-	switch seat.margin.at = now; {
+	parts := seat.margin.arrived
+	if seat.margin.at.IsZero() { // a new leader has missed the arrivals so far
+		if owed.known+owed.held < owed.parts {
+			return
+		}
+		parts = max(0, owed.arrived)
+	}
+	switch seat.margin.at, seat.margin.arrived = now, 0; {
 	case !seat.isMember():
 		seat.margin.add(-passed)
 	case owed.parts > 0:
 		perChunk := max(0, s.deadline-s.elapsed(from)) / time.Duration(s.layout.Chunks())
-		arrived := max(0, seat.owed.all-owed.all)
-		parts := min(arrived, max(0, seat.owed.parts-owed.parts))
-		serving := min(paceEvery, time.Duration(arrived-parts)*perChunk) // results cost it nothing, and earn it nothing
-		free := passed * time.Duration(owed.parts-owed.held) / time.Duration(owed.parts)
+		results := max(0, (seat.owed.all-seat.owed.parts)-(owed.all-owed.parts))
+		serving := min(paceEvery, time.Duration(results)*perChunk) // results cost it nothing, and earn it nothing
+		free := passed * time.Duration(owed.known) / time.Duration(owed.parts)
 		seat.margin.add(time.Duration(parts)*perChunk + serving - free)
 	case !s.isStale(): // or it may only have no flows yet
 		seat.margin.by = longestHiccup
@@ -94,7 +106,7 @@ func (s *stage) updateMargin(now time.Time, seat *seat, owed backlog) {
 // acquitSenders is for an owner that is found to have held parts up. Their senders had only seemed slow.
 func (s *stage) acquitSenders(owner *seat) {
 	for _, out := range owner.flows {
-		if from, left := s.peers[out.To], out.Back.PartsLeft(); 2*left > from.owed.parts {
+		if from, left := s.peers[out.To], out.Back.PartsLeft(); left > 0 && left == from.owed.parts {
 			from.margin.by = max(from.margin.by, commit.RoundTrips)
 		}
 	}

@@ -107,9 +107,6 @@ var plantedBugs = []plantedBug{
 		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.peers[i].granted())", "r.startedAt.Add(2*r.deadline + r.peers[i].granted())"},
 		{"../coordinator/conductor/deadline.go", "s.elapsed(now) > s.deadline+seat.allowance", "s.elapsed(now) > 2*s.deadline+seat.allowance"},
 	}},
-	{"a straggler has the time of a repair", []edit{
-		{"../coordinator/conductor/membership.go", "if seat.repairs {", "if seat.Known() {"},
-	}},
 	{"an absurd norm is averaged", []edit{
 		{"admission/absurd.go", "case seat.Norm > normFactor*norm:", "case false:"},
 	}},
@@ -264,6 +261,17 @@ func TestPlantedTrainingBugs(t *testing.T) {
 func TestPlantedArchiveBugs(t *testing.T) {
 	t.Parallel()
 	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
+}
+
+var plantedStragglerBugs = []plantedBug{
+	{"a straggler has the time of a repair", []edit{
+		{"../coordinator/conductor/membership.go", "if seat.repairs {", "if seat.Known() {"},
+	}},
+}
+
+func TestPlantedStragglerBugs(t *testing.T) {
+	t.Parallel()
+	plantAll(t, plantedStragglerBugs, Averaging, "^TestNoStragglerIsWaitedForAmidRepairs$", deadlines)
 }
 
 var plantedGuestBugs = []plantedBug{
