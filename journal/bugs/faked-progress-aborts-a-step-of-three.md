@@ -10,4 +10,7 @@
 
 **Tried, and taken back** (`4c35cc66`). The third member had only as long as an archive, and the step then committed without its disk. So a timer left a slow but honest member's step on two disks, to save an abort.
 
+**No fix is possible** while three disks are promised. An honest member whose download would end just after the hard end sends the very same reports until then, as do the owners if the liar reads slowly.
+So the conductor decides both alike, and must by the hard end. A commit would leave the honest member's step on two disks, with a third alive and not full. The abort is the price of that promise.
+
 **Test.** `TestAMemberWhoseDownloadNeverEndsAbortsNoStep`, marked as expected to fail.

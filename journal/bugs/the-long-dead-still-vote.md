@@ -1,6 +1,6 @@
 # Peers that died in earlier steps still vote
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **How it shows.** In the audit's `deaths`, `slow-deaths` and `target-deaths`, up to three of twelve peers die in each step, and are replaced. The sixth such step aborts, with "only 8 of 20 contributors". It costs only time.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only an abort strikes the silent off, so the deaths of eight steps add up.
 
-**Not tried yet.** Strike off whoever is silent in two receipts in a row. After one, a restart in a stage of three would let a quick key commit alone.
+**Fix.** Whoever is silent in two receipts in a row is struck off. After one, a restart in a stage of three would let a quick key commit alone. The three swarms and `noise-deaths` now abort nothing.
 
-**Test.** `TestTheDeadOfEarlierStepsAbortNoLaterOne`, marked as expected to fail.
+**Tests.** `TestTheDeadOfEarlierStepsAbortNoLaterOne`, `TestARestartInAStageOfThreeLetsNoQuickKeyCommitAlone`.
+
+**Cost.** A peer that is away for two steps has no vote until it has counted again.

@@ -14,7 +14,6 @@ func TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone(t *testing.T) {
 
 func TestAPipelineRegainsItsSpeedOnceItsLinksHave(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-link-that-was-slow-stays-slow", "no 2 rounds in a row have answered every peer; in round 10,")
 	if v := Run(610001230, nil, Custody.LookingAhead()).Violation; v != nil {
 		t.Error(v)
 	}
