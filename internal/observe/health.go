@@ -100,9 +100,25 @@ func (r *Record) idleness(now time.Time, o Overview) []string {
 	case r.activeAt.IsZero() && len(r.rounds) == 0:
 		return []string{"No trainer has handed anything in yet."}
 	case !r.activeAt.IsZero() && quietS > max(o.DeadlineS, 3*r.longestPauseS()):
-		return []string{fmt.Sprintf("No trainer has handed anything in for %s.", Duration(quietS))}
+		return []string{fmt.Sprintf("No trainer has handed anything in for %s.", Duration(quietS)) + r.describeAwaited(o.Step)}
 	}
 	return nil
+}
+
+// describeAwaited says who could begin the hindmost step. Nothing tells a hung trainer from one that computes.
+func (r *Record) describeAwaited(step uint64) string {
+	for index, stage := range r.glance.GetStages() {
+		var names []string
+		for _, seat := range stage.Seats {
+			if seat.Drop == nil && !seat.Guest {
+				names = append(names, Printable(seat.Name))
+			}
+		}
+		if stage.Step == step && len(names) > 0 {
+			return fmt.Sprintf(" Stage %d waits for %s, such as %s: unless they are computing, have their scripts restarted.", index, counted(len(names), "peer"), names[0])
+		}
+	}
+	return ""
 }
 
 // longestPauseS is the longest that the first stage's trainers have lately computed between two rounds.

@@ -114,6 +114,7 @@ func TestVerdicts(t *testing.T) {
 		{observe.Stalled, "Stage 1 has no peer", func(r *staged.Run) { r.Glance.Stages[1].Seats = nil; r.Show() }},
 		{observe.Stalled, "No conductor", func(r *staged.Run) { r.Now = r.Now.Add(10 * time.Second) }},
 		{observe.Idle, "for 60 min", func(r *staged.Run) { r.Now = r.Now.Add(time.Hour); r.Show() }},
+		{observe.Idle, "Stage 0 waits for 20 peers, such as", func(r *staged.Run) { r.Now = r.Now.Add(time.Hour); r.Show() }},
 		{observe.Healthy, "", func(r *staged.Run) { // trainers that always compute for an hour
 			r.Now = r.Now.Add(time.Hour)
 			step(r, 44)
