@@ -21,3 +21,14 @@ func TestAMinorityCommitsNothingWhateverTheOthersWereDroppedFor(t *testing.T) {
 		}
 	}
 }
+
+// With overlap, that is all that restarted trainers can hand in for the step that was begun ahead.
+func TestAPipelinesStepWithoutWeightSaysThatItsMicrobatchesWereLost(t *testing.T) {
+	s := newPipelineScript(t, 2)
+	for _, p := range s.peers {
+		p.weightless = true
+	}
+	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "trainers died, restarted") {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

@@ -90,7 +90,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return "every peer was dropped. " + s.admission().DescribeDrops()
 	case s.isWeightless() && (s.admission().Shortfall() == nil || (s.elapsed(now) > s.deadline && s.describeHaste() != "")): // or the weight is with peers that the step should wait for
 		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
-		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"+s.describeHaste())
+		return cmp.Or(s.whyTainted(), s.describeWeightless())
 	case s.lacksKeepers(now):
 		return "no member could keep the result, as each was gone or had no room"
 	case s.ownerlessAt.IsZero():
@@ -109,6 +109,13 @@ func (s *stage) whyHopeless(now time.Time) string {
 // isWeightless reports whether all members have handed in a weight of 0.
 func (s *stage) isWeightless() bool {
 	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) })
+}
+
+func (s *stage) describeWeightless() string {
+	if s.isPipelined() {
+		return "every weight was 0, as no microbatch counted: some stage's trainers died, restarted or hung, or left every one out"
+	}
+	return "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0" + s.describeHaste()
 }
 
 // describeHaste names the members of a step without weight, if others were too late for the clock that those started.
