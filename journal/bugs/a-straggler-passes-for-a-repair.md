@@ -13,4 +13,6 @@ It was acquitted with a slow owner, though it owed sound ones too. And a sound o
 - The forecast wrongly says for some seconds that an owner holds it up, and its margin grows meanwhile (seed 9). To let held arrivals earn nothing was not tried: a sound member would then have no slack for its next report.
 - An owner does fail, and its senders start afresh, a slow one among them (16 and 47).
 
+In `custody` 706002364, a member that restarted in its round is still waited for 4 s after a change of leader. That was not traced.
+
 **Tests.** `TestNoStragglerIsWaitedForAmidRepairs`. `TestAStragglerGainsNoTimeByAWrongForecast` is expected to fail.

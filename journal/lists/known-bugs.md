@@ -126,12 +126,10 @@ The proofs and later finds that are not fixed.
 | Journal | Marked test |
 | --- | --- |
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
-| [A link that was slow is paced as slow for the rest of a pipeline's step](../bugs/a-link-that-was-slow-stays-slow.md) | `TestAPipelineRegainsItsSpeedOnceItsLinksHave` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
-| [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
-| [Peers that died in earlier steps still vote](../bugs/the-long-dead-still-vote.md) | `TestTheDeadOfEarlierStepsAbortNoLaterOne` |
+| [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestAStragglerGainsNoTimeByAWrongForecast` |

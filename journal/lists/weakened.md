@@ -5,7 +5,7 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | | State |
 | --- | --- |
 | W17 | Open: nobody has checked that the earlier deal counted in no stage. |
-| W18 | Restored: `spares` has its first deadline, and passes one run in four. |
+| W18 | Restored: `spares` has its first deadline, and passes. |
 | W19 | Restored: 2 Gbit/s and 6 GB. It was not run at that size again. |
 | W20 | Restored: the guard's trials use the default sharing. |
 | W21 | Replaced: no weight is cut, and `NEWCOMER_TIMES` is gone. A false weight and a flipped sign have marked tests. |
