@@ -15,4 +15,4 @@ To move the files was not built: `export` must not write, and a person's own fil
 
 **Tests.** `TestAnUpgradedArchiveGivesNoOlderEditionTheNewestFiles`, `TestOnlyAnOlderScriptsFilesAreKeptToTheirEdition`.
 
-**Cost.** Whoever filled that folder by hand beside a script deletes the label, or another edition's export is refused. The old release kept no record of which script wrote last, so the files are believed for that one edition, as they were then.
+**Cost.** Whoever filled that folder by hand beside a script deletes the label, or another edition's export is refused. The old release kept no record of which script wrote last, so the files are believed for that one edition, as they were then. That includes any file which only an earlier edition's script had left there.
