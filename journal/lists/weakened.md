@@ -4,7 +4,7 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 
 | | State |
 | --- | --- |
-| W17 | Open: nobody has checked that the earlier deal counted in no stage. |
+| W17 | Right as it is: `microbatches_count_once` and `one_batch` know of no blackout, so a microbatch that counts from two deals, or in only some stages, fails them. |
 | W18 | Restored: `spares` has its first deadline, and passes. |
 | W19 | Restored: 2 Gbit/s and 6 GB. It was not run at that size again. |
 | W20 | Restored: the guard's trials use the default sharing. |
@@ -12,26 +12,26 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | W22 | Restored: the case is drawn regardless, and has two marked tests. |
 | W23 | Restored: only synced copies count, and K78 is fixed. A late objection is excused only if some machine rounds differently. |
 | W24 | Restored: the 3 s are gone, and `checkReplaced` counts the copies left. A forger passes for a copy only if it claims one. |
-| W25 | Partly restored: `checkGoodbye` judges each leaver. The other four are open. |
-| W26 | Open: one stage's work excuses all. They do all wait for it, but no narrower excuse was tried. |
-| W27 | Open: the raised limits stand. Meeting the old ones is work on speed. |
-| W28 | Open: the kill strikes at one moment only. |
-| W29 | Open: the joiners still come later. |
-| W30 | Open: resting peers are still spared. |
+| W25 | `checkGoodbye` judges each leaver. The other four are right as they are. `isRuined` goes by the simulated disks, and no system could end such a run. `wantsCopies` asks for an acceptance's three disks. 256 steps is the documented interval, and each must come within 45 s. A trainer that is lost for good can compute nothing. |
+| W26 | Replaced: only the busiest stage's work is excused. A stage's own is too little, as all wait for that one. |
+| W27 | Right as it is: those bits are [the cost of a fix](../201-a-bound-on-an-activations-error.md), without which one short tensor in 1,000 broke its bound. The four limits for large tensors are unchanged. |
+| W28 | Right as it is for the promises: the simulator's storms with `--ahead` strike at any moment. **What a late kill costs the real job is still not measured.** |
+| W29 | **Open**: the first timing has not been run again. It changes how long joiners take, and no judge. |
+| W30 | Replaced: the audit's `only_the_spare_rest` lets a receipt pass over a peer only if its trainer had no work, and three others are named. The lab still reports no score by the format, whose waits [would be infinite](../../docs/lab.md). |
 | W31 | Restored: `a_follower_stops_a_faulty_member` no longer asks for the excuse. `is_believed` is still in the rules. |
 | W32 | Replaced by a rule: [nobody rests without an archive](../bugs/resting-peers-keep-no-copy.md). The old trial is not back. |
 | W33 | Replaced by `TestALoneMembersDisputedResultCommitsOnlyIfAnotherWitnessBearsItOut`. |
 | W34 | Replaced by `TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt`, and the marked `TestAForcedOldDiskLosesNoReceipt`. |
-| W35 | Partly restored: any cut fails. The reference still takes the trainers' word for lost microbatches. |
+| W35 | Replaced: any cut fails, and so do stages with different microbatches, or under half. A trainer's false word on which it had would give another model than the reference's. |
 | W36 | Replaced: `--guard` turns it on in any training story, in the suite and in `scripts/sweep`. Other seeds still run without it. |
 | W37 | Restored: the audit and the lab fail on any cut. |
-| W38 | Partly restored: any false mean fails the simulator. The lab was not read again. |
+| W38 | Restored: any false mean fails the simulator, and is `wrong-result` in the lab. A peer that stays in is rightly no violation there, as a flipped sign is only named. The suite's scenario asks that all four of its own are out. |
 | W39 | Restored: `wasFull` goes by the simulated disk, and 11 s, as it first did. |
-| W40 | Partly restored: `one_batch` compares the stages by the trainers' records. The allowance for each attempt is open. |
-| W41 | Partly restored: a story goes on after it has only lost time. Avoidable drops in storms are still only counted. |
+| W40 | Restored: all retries together get 2 s, and `one_batch` compares the stages by the trainers' records. |
+| W41 | A story goes on after it has only lost time. **Avoidable drops are still only counted**: 6 of 379 in 1,000 seeds, and 7 of 110 aborts. The count assumes a conductor that knows every fault. Of six aborts that were read, four needed it to know whose memory is bad, which `TestOneOfTwoMembersCannotAbortEveryStep` marks. |
 | W42 | Replaced by a marked test of one seed and its symptom. The seeds of promise 4 have none. |
-| W43 | Partly restored: two marks match the abort's reason, the third's bug is fixed, and Python's has its own exception. The slow joiner's still accepts any stall. |
-| W44 | Open: only one cause of a sound peer's drop has a marked test. |
+| W43 | Restored: [every marked test was read](../376-second-readings.md#the-marked-tests). |
+| W44 | Partly restored: scripts strike four hiccups, lost owners, and a download that a commit left behind. The last two still drop a sound peer, and are marked. **An uplink that falls amid repairs, and a move beside a lone replica, have only their seeds.** |
 | W45 | Restored: the suite runs eight short swarms of the audit, and thirteen planted bugs. |
 | W46 | Restored: `scripts/test` names every skipped test at its end. |
-| W47 | Partly moot, as the guard has no ceilings now. The refinement for noise is open. |
+| W47 | Restored: the search has a scope with a refinement for noise, and a large one with a fault too. The guard has no ceilings now. |
