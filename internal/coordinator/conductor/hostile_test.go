@@ -55,6 +55,7 @@ func TestHalfOfTheVotersCannotCommitAResultThatIsNotFinite(t *testing.T) {
 
 func TestAnOnlyHoldersDigestMustBeThatOfItsSecondComputation(t *testing.T) {
 	s := newScript(t, fastLink)
+	s.play(time.Second, waiting)
 	s.play(scriptedHardEnd, func(seat int) *pb.Progress {
 		p := s.holding(seat)
 		p.Digest[31] = 1
