@@ -9,7 +9,8 @@
 **Cause.** An heir that was held up was taken to have asked the leaver in vain. But it is told of other stages' peers only then.
 
 **Fix.** Both list the results that they have synced, and the leaver stays while it has one beyond the heir's way that the heir lacks. A first fix waited 10 s, which proved nothing.
+It answers for each stage of which it has a state, or in which this leader has lately seen it.
 
-**Test.** `TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpHasThem`, and that seed.
+**Test.** `TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpHasThem`, `TestALeaverThatWasMovedWithOnlyResultsStaysForItsOldStagesArchive`, and that seed.
 
 **Cost.** Beside an heir that is stuck for good, a leaver may wait its minute, and exit with an error.

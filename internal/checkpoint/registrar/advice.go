@@ -19,12 +19,12 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, index int) *pb.Advi
 		Floors: r.floors, SafeStep: s.floor, NeededBytes: s.lackedBytes, Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
 		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(), WayBack: s.rewind.waysBack[s.index],
 	}
-	hasFiles := r.stagesOf(standing, -1)
+	hasFiles := r.stagesOf(id, standing, -1)
 	advice.ReplacedBelow = make([]uint64, len(r.stages))
 	for _, other := range r.stages {
 		proof := other.proofFor(id, standing)
 		advice.ReplacedBelow[other.index] = uint64(proof)
-		if _, wasThere := other.ableAt[id]; other == s || wasThere || slices.Contains(hasFiles, other) { // its disk may not know of which stage a result is
+		if other == s || other.hasHad(id) || slices.Contains(hasFiles, other) { // its disk may not know of which stage a result is
 			advice.SafeStep = min(advice.SafeStep, other.safeStep(proof, standing))
 		}
 		for _, back := range other.rollbacks() {

@@ -35,7 +35,7 @@ func (r *Registrar) Needs(id uint64) bool {
 	if p == nil || !p.Parting {
 		return true // it has yet to be seen parting
 	}
-	return slices.ContainsFunc(r.stagesOf(p.Standing, p.Stage), func(s *stage) bool {
+	return slices.ContainsFunc(r.stagesOf(p.id(), p.Standing, p.Stage), func(s *stage) bool {
 		return s.isWanted(p, s.step) || s.isOwed(p) || (s.wantsLast() && s.isWanted(p, s.changedAt()))
 	})
 }

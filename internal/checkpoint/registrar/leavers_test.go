@@ -127,3 +127,16 @@ func TestALeaverStaysUntilOthersHaveTheCheckpointOnWhichAnEditionBegan(t *testin
 	}
 	s.wantNeeded(false, "two others have taken it")
 }
+
+func TestALeaverThatWasMovedWithOnlyResultsStaysForItsOldStagesArchive(t *testing.T) {
+	s, leaver := loneLeaver(t, 1, 2)
+	for _, p := range s.peers[1:] {
+		p.Spans = []*pb.Span{{Stage: 1, ToStep: 5}}
+	}
+	leaver.Stage, leaver.Standing = 1, &pb.Standing{Parting: true, Results: []*pb.Standing_Result{{Step: 5, ShortDigest: 7}}}
+	archive := s.archive(false)
+	archive.Standing = &pb.Standing{Lacking: true, Spans: []*pb.Span{{ToStep: 4}}}
+	s.wantNeeded(true, "the archive lacks its result")
+	archive.Standing = &pb.Standing{Spans: []*pb.Span{{ToStep: 5}}}
+	s.wantNeeded(false, "it has taken that")
+}

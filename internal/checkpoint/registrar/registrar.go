@@ -191,7 +191,7 @@ func (r *Registrar) Tick(now time.Time, view View) {
 		s.peers, s.stock = nil, nil
 	}
 	for _, p := range view.Peers {
-		for _, s := range r.stagesOf(p.Standing, p.Stage) {
+		for _, s := range r.stagesOf(p.id(), p.Standing, p.Stage) {
 			s.hear(now, p)
 		}
 	}
@@ -203,7 +203,8 @@ func (r *Registrar) Tick(now time.Time, view View) {
 }
 
 // stagesOf lists the stage of which a peer is advised, and those of which it has files.
-func (r *Registrar) stagesOf(standing *pb.Standing, advised int) (stages []*stage) {
+// No result names its stage, so one that lists any may have them of each in which it has lately been.
+func (r *Registrar) stagesOf(id uint64, standing *pb.Standing, advised int) (stages []*stage) {
 	add := func(index int) {
 		if index >= 0 && index < len(r.stages) && !slices.Contains(stages, r.stages[index]) {
 			stages = append(stages, r.stages[index])
@@ -216,7 +217,17 @@ func (r *Registrar) stagesOf(standing *pb.Standing, advised int) (stages []*stag
 	for _, save := range standing.Saves {
 		add(int(save.Snapshot.GetStage()))
 	}
+	for index, s := range r.stages {
+		if len(standing.Results) > 0 && s.hasHad(id) {
+			add(index)
+		}
+	}
 	return stages
+}
+
+func (s *stage) hasHad(id uint64) bool {
+	_, wasThere := s.ableAt[id]
+	return wasThere
 }
 
 func (s *stage) hear(now time.Time, p *Peer) {
