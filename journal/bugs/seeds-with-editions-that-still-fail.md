@@ -2,15 +2,16 @@
 
 **Open.** HANG
 
-**Found by** the simulator with `--heavy --ahead --editions`, in 6 of 150 seeds of `ties`, `states` and `disks`. None has been shown on real processes.
+**Found by** the simulator with `--editions`. None has been shown on real processes. [The first ones that were found](../380-evidence-at-a-runs-end.md) pass.
 
 | Seed | How it shows | Cause |
 | --- | --- | --- |
-| `disks` 7138 | A halt never ends. | A stage has only one newcomer, who is not believed alone. That is [the rule's cost](../360-an-edition-begins-at-its-halt.md), and the simulator's organiser never calls an edition off. |
-| `ties` 7074, `disks` 610012844 | The same. | No team is drawn. Not traced further. |
-| `disks` 7012 | An edition began a step after its checkpoint. Now a gradient of another state is counted, which is not traced. | With every peer gone, it begins without a halt. They returned before its plan was stored. |
-| `ties` 7004 | A lone member's checkpoint passes for computed twice. | [A late save of the first computation](a-late-save-passes-for-a-second-computation.md). |
-| `ties` 7064 | A lone member's checkpoint is settled too early, by the judge. | Not traced. |
-| `states` 7084, 7126 | The archive offers only an old export after the run's end. | Not traced. |
+| `states --heavy --target` 706001131 | A halt never ends. | A lone member has twice differed from the archive. Once it is sound again, no step tells it to replay. |
+| `disks --heavy` 711001690 | The same. | Of two newcomers, one has a wrong save, and no step tells it to replay. |
+| `ties --heavy --ahead` 705001682 | An edition begins with step 2, without a checkpoint. | No receipt has a save or a sketch yet, and a new leader hears nobody, so it takes the run for one without states. |
 
-**Test.** Only 7004 has a marked one.
+A halt that lasts two minutes shows as `stalled`, and the organiser can call the edition off.
+
+**To try.** Have a replica replay once any save of its own is unlike the next receipt's sketch.
+
+**Test.** `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` is expected to fail.

@@ -2,8 +2,16 @@
 
 **Open.** PROMISE
 
-**How it shows.** About one fresh seed in 500 fails: 53 of the last 25,536. [Their kinds are listed, with causes where those are known](../370-stricter-judges.md#the-53), as are [an earlier sweep's](../245-fifty-thousand-seeds.md#the-other-46).
+**How it shows.** About one fresh seed in 350 fails: [27 of the last 9,462](../380-evidence-at-a-runs-end.md), of which 23 only lose time or a step. These are about checkpoints:
 
-**To try.** Keep a deferred save across an aborted step. Let a member that has been moved report its saves of its last stage (K30).
+| Seed | How it shows | Cause |
+| --- | --- | --- |
+| `states` 706004606, `states --heavy` 700004893 | The archive objects, the volunteers are killed, and the last step has no checkpoint. | It slipped before its last restart, and cannot replay from before that. |
+| `states --heavy` 704000323 | Two differ, and wait for the organiser. | Neither can replay. |
+| `states` 711000068 | Ties, and no checkpoint for 49 steps, beside a forger (K73). | Each tie has the team replay and drop its saves. Not traced further. |
+| `states --target` 706006308 | No rollback comes in 90 s (K73). | A result is lost, and a forger claims its step. Not traced further. |
+| `states --heavy --target` 706005454, `lies --heavy --target` 706006714 | A stage stands still, or aborts every step (K72). | Not traced. |
+| `states` 610008283, `states --editions` 710001413 | Two keys write a checkpoint beside an archive. | In the first, it is still in doubt from the storm. |
+| `states --heavy` 610022117 | An old file stays. | It is still listed: the judge takes a large state's interval for a small one's. |
 
-**Test.** `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` is expected to fail. `ties --editions` 520003751 [is fixed](a-wrong-save-holds-a-halted-run.md). Seeds 450 and 530000712 (K73) and 520012316 pass now, but only because their courses have changed.
+**Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep` and `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` are expected to fail.
