@@ -85,3 +85,28 @@ func TestOneOfTwoDoesNotWinADisputeByOutlastingTheOther(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAMemberThatWakesWithoutTheResultLetsNoStepOfFourCommitOnOneDisk(t *testing.T) {
+	const waking = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	for _, p := range s.peers[1:] {
+		p.address = ""
+	}
+	onlyTheOwnerHolds := func(seat int) *pb.Progress {
+		if seat == 0 {
+			return s.holding(seat)
+		}
+		return waiting(seat)
+	}
+	s.play(scriptedDeadline-4*time.Second, waiting)
+	for _, p := range s.peers[1:] {
+		p.dead = true
+	}
+	s.play(6*time.Second, onlyTheOwnerHolds)
+	s.peers[waking].dead = false
+	if s.play(3*time.Second, onlyTheOwnerHolds); s.outcome != nil {
+		t.Fatalf("the outcome is %v", s.outcome)
+	}
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}

@@ -44,14 +44,14 @@ func isOnEnoughDisks(s Stage) *Objection {
 	if needed := max(1, min(commit.Copies, able)); synced < needed {
 		return &Objection{Why: fmt.Sprintf("the result was on %d disks, and needed %d: check the peers' links and free space, or set a longer deadline", synced, needed)}
 	}
-	switch gone := s.count(func(p Peer) bool { return p.IsMember && p.IsGone }); {
+	switch without := s.count(func(p Peer) bool { return p.IsMember && (p.IsGone || !p.Holds) }); {
 	case able < commit.Copies && s.HasOldDeposit:
 		return &Objection{Why: "fewer than three peers could keep the result, and the archive no longer says that it has it"}
 	case able >= commit.Copies || s.Receipt.Deposited:
 	case s.Archive != "":
 		return &Objection{Why: "fewer than three peers could keep the result, and " + s.Archive}
-	case 2*gone > len(s.Receipt.Members): // the leader may be on the small side of a cut
-		return &Objection{Why: fmt.Sprintf("%d of %d members were lost before three disks had the result: check their links", gone, len(s.Receipt.Members))}
+	case 2*without > len(s.Receipt.Members): // the leader may be on the small side of a cut
+		return &Objection{Why: fmt.Sprintf("%d of %d members were lost before three disks had the result, or did not get it: check their links", without, len(s.Receipt.Members))}
 	}
 	return nil
 }
