@@ -37,6 +37,10 @@ def compute(draw: Draw, model: nn.Module, call: Json) -> HandIn | None:
     return HandIn(gradient, len(samples) if draw.way == "Lightning" else sum(tokens), samples)
 
 
+def _has_labels(draw: Draw, call: Json) -> bool:
+    return any(task.tokens(task.batch(draw, indices)["labels"]) for indices in call["batches"])
+
+
 class Worker:
     """Follows one life. `states` are the run's, by step."""
 
@@ -44,6 +48,7 @@ class Worker:
         self.draw, self.life, self.states = draw, life, states
         self.guesses: dict[int, list[Tensor]] = {}  # with overlap, by the step that may be computed on each
         self.counted: set[int] = set()
+        self.refused: set[int] = set()  # the steps for which it has handed in a NaN, and may be listed with no weight
         self.is_new = True  # it has just loaded the run's state
         self.loaded = 0  # the updates in that
 
@@ -56,6 +61,8 @@ class Worker:
             self.check_weights(call)
             if part := compute(draw, state.model, call):
                 parts.append(part)
+            elif not (draw.global_batch or draw.scaler) and _has_labels(draw, call):
+                self.refused.add(step)
         gradient = mean(state.model, [(part.gradient, part.weight) for part in parts])
         if draw.overlap and (parts or (calls and draw.global_batch)):  # a NaN that is handed in moves nothing
             self.loaded, self.is_new = state.updates if self.is_new else self.loaded, False
@@ -76,10 +83,11 @@ class LocalWorker(Worker):
 
     def __init__(self, draw: Draw, life: Life, states: list[State]) -> None:
         super().__init__(draw, life, states)
+        self.spent: list[Json] = []  # calls that came before their step's turn
         self.inner = State(model := task.new_model(draw), task.new_optimizer(draw, model))
 
     def hand_in(self, step: int, factor: float) -> HandIn | None:
-        calls, result = collections.deque(self.life.find("call", step=step)), None
+        calls, result = self._calls(step), None
         while calls:
             require(not result, f"{self.life.name} has thrown away local steps of step {step}")
             self.check_weights(calls[0])
@@ -91,7 +99,15 @@ class LocalWorker(Worker):
             result = self._take_local_steps(calls, step, updates)
             if (is_guess and step - 1 not in self.counted) or not result.weight or result.factor != factor:
                 result = None
+            if calls and (ahead := self._calls(step + 1, before=calls[0])):  # on the guess of a hand-in that went stale
+                self.spent += ahead
+                self._take_local_steps(ahead, step, updates + 1)
         return result
+
+    def _calls(self, step: int, before: Json | None = None) -> collections.deque[Json]:
+        notes = self.life.notes[: self.life.notes.index(before) if before else None]
+        calls = Life(self.life.name, notes).find("call", step=step)
+        return collections.deque(call for call in calls if call not in self.spent)
 
     def _take_local_steps(self, calls: collections.deque[Json], step: int, updates: int) -> HandIn:
         draw, taken, result, used = self.draw, 0, HandIn([]), set[int]()
@@ -155,7 +171,7 @@ def _counted(draw: Draw, receipt: Json, workers: list[Worker]) -> list[HandIn]:
     for member in () if receipt["aborted"] else receipt["listed"]:
         name, weight = member["name"], member["weight"]
         for worker in workers:
-            worker.counted |= {step} if worker.life.name == name else set()
+            worker.counted |= {step} if worker.life.name == name and (weight or step not in worker.refused) else set()
         if not weight:
             continue
         own = {worker: hand_in.weight for worker, hand_in in offered.items() if worker.life.name == name}

@@ -93,12 +93,14 @@ def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
     for member in filter(lambda member: member["weight"], receipt["listed"]):
         own: dict[int, Pass] = {}
         lives = [one.life for one in passes if one.life.name == member["name"]]
-        for one in passes:  # the sum of an earlier life has died with it
+        for place, one in enumerate(passes):  # the sum of an earlier life has died with it
             if one.life in lives[-1:] and "gradient" in one.note:
                 works = one.life.find("work", stage=receipt["stage"], step=receipt["step"])
                 number, is_added = one.note["number"], one.note["is_added"]  # a repeat begins a sum of its own
                 told = [number for work in works for number in work["numbers"] if number in sound]
-                if number in told[: None if is_added else 1] if works else is_added or not own:
+                added = {p.note["number"] for p in passes[place:] if p.life is one.life and p.note.get("is_added")}
+                is_first = told[:1] == [number] and added >= {*told[1:]}  # or it is that one's repeat
+                if (number in told and (is_added or is_first)) if works else is_added or not own:
                     own.pop(number, None)  # a step that was begun anew has another order
                     own[number] = one
         weight, tokens = member["weight"], sum(one.tokens for one in own.values())
