@@ -29,18 +29,20 @@ stream that begins anew, and a codec that is too coarse.
 ## Results
 
 It found two bugs, both now fixed: [most trainers' NaNs](bugs/most-trainers-nans-abort-a-step.md) and
-[a NaN under no label](bugs/a-nan-under-no-label-aborts-a-pipelines-step.md) each aborted a step. It found no wrong weight, and no sample that counted twice.
+[a NaN under no label](bugs/a-nan-under-no-label-aborts-a-pipelines-step.md) each aborted a step. Later it found [a wrong saved state](bugs/a-save-has-a-guess-in-it.md).
 
 | Draws | Passed | Declined | Failed | Why |
 | --- | --- | --- | --- | --- |
 | 243 fresh, before the fixes | 234 | 1 | 8 | 1 was the second bug, and 7 the test's own faults |
 | 76 fresh | 70 | 0 | 6 | in 5 the reference lacked DiLoCo's new use of the factor, and in 1 it took a repeated microbatch for the counted one |
 | 520 fresh, with both fixes | 499 | 1 | 20 | all the test's own: see below |
-| 24 fresh, with the test as it is | 24 | 0 | 0 | |
+| 24 fresh, with the test mended | 24 | 0 | 0 | |
+| 500 fresh, on `e8499618` | 493 | 5 | 2 | 1 was the saved state, and in 1 the reference added a killed trainer's passes to its successor's |
+ROW2
 
 Of those 20, the kept records of 17 pass the mended reference. It had mishandled a weightless first microbatch, the
 order of a step that was begun anew, and a guess before the first commit. In the other 3 the script had asked for the
 organiser's factor a moment before DiLoCo did. They pass with that one note changed, and so did a new run of them and 18
-like them, once the script noted what DiLoCo is told. No unbroken run of 500 has been made with the test as it is.
+like them, once the script noted what DiLoCo is told. No run of 500 has yet been without a failure.
 
 A draw takes about 20 s, mostly waiting. One driver is bound by its interpreter beyond about 18 jobs. Four, with seven jobs each, made the 520 in seven minutes.

@@ -8,6 +8,8 @@
 
 A NaN in an activation or a loss costs only its microbatch. One that arises in a backward pass has the machine's hand-in refused.
 
-**Why it stays.** By then the later stages have added that microbatch to their sums, and cannot take it out. Leaving it, or its GPU, out of this stage alone makes the stages' sets differ, which aborts the step just the same. The stage would have to be dealt that microbatch again. That was not built.
+**Why it stays.** By then the later stages have added that microbatch to their sums, and cannot take it out. Leaving it, or its GPU, out of this stage alone makes the stages' sets differ, which aborts the step just the same. The stage would have to be dealt that microbatch again.
+
+**Tried.** A prototype read its sums after each backward pass, and on a NaN threw them away and asked for its step again, as a restarted trainer does. With one peer in each of two stages, the step still aborted: after a passing NaN, as the stages had counted 7 and 8 microbatches, and after a lasting one, as it came again. It would also read every gradient once for each microbatch.
 
 **Test.** `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` is expected to fail.
