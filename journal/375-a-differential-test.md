@@ -38,7 +38,7 @@ It found two bugs, both now fixed: [most trainers' NaNs](bugs/most-trainers-nans
 | 520 fresh, with both fixes | 499 | 1 | 20 | all the test's own: see below |
 | 24 fresh, with the test mended | 24 | 0 | 0 | |
 | 500 fresh, on `e8499618` | 493 | 5 | 2 | 1 was the saved state, and in 1 the reference added a killed trainer's passes to its successor's |
-ROW2
+| 500 fresh, on `2dc75685` | 485 | 4 | 11 | all the test's own, and their records pass the mended reference. It had mishandled a NaN that is now listed with no weight, a repeat of a first microbatch, and local steps that are taken anew |
 
 Of those 20, the kept records of 17 pass the mended reference. It had mishandled a weightless first microbatch, the
 order of a step that was begun anew, and a guess before the first commit. In the other 3 the script had asked for the
