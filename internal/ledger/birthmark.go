@@ -87,6 +87,14 @@ func (l *Ledger) Adopt() {
 	}
 }
 
+// markStale outlasts a restart, though the files may have been replaced by another coordinator's, and are no copy any more.
+func (l *Ledger) markStale() {
+	l.Adopt()
+	l.stale.Store(true)
+	longAgo := time.Now().Add(-2 * longestRestart)
+	_ = os.Chtimes(filepath.Join(l.folder.dir, BirthmarkFile), longAgo, longAgo) // Adopt has told of a disk that fails
+}
+
 // Disown notes that the run has gone on from other files, so that these count as a copy until they are adopted.
 func (l *Ledger) Disown() error {
 	l.folder.marking.Lock()

@@ -62,3 +62,13 @@ func TestAFolderThatIsPutBackJustAfterAPoliteStopIsACopy(t *testing.T) {
 		t.Error("it passes for the original")
 	}
 }
+
+func TestACopyAmongThreeIsNoProofThatTheyAreFresh(t *testing.T) {
+	t.Parallel()
+	moved := newRun(t, 3)[2]
+	moved.kill()
+	moved.config.Dir = moved.copyFiles()
+	if open(moved); moved.IsCopy() || !moved.IsStale() {
+		t.Errorf("it is a copy: %v, and stale: %v", moved.IsCopy(), moved.IsStale())
+	}
+}

@@ -77,7 +77,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	isStale := folder.isStale() // before a start that may be slow
+	isStale, isCopy := folder.isStale(), folder.isCopy() // before a start that may be slow
 	replica, err := openReplica(folder, config)
 	if err != nil {
 		return nil, err
@@ -102,7 +102,9 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		}
 		return nil, err
 	}
-	if l.IsCopy() && l.Voters() > 1 || !l.IsCopy() && !l.IsStale() { // Other logs speak for a copy, but they may all be stale.
+	if l.Voters() > 1 && (isStale || isCopy) { // Other logs have spoken for it, but they may all be old.
+		l.markStale()
+	} else if !l.IsCopy() && !isStale { // Only its peers can speak for a lone one.
 		l.Adopt()
 	}
 	l.every(running, birthmarkRenewal, l.renewBirthmark)
