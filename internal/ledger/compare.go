@@ -73,11 +73,22 @@ type resumption struct {
 	silent []string
 }
 
+// A word is the organiser's on the disks that answer.
+type word int
+
+const (
+	noWord word = iota
+	// None was put back. That says nothing for one that is empty or damaged.
+	vouched
+	// Whatever they lack is given up.
+	forced
+)
+
 // compareLogs decides, when nobody leads, whether own's member may start. The error says what it waits for.
 //
 // A disk cannot prove that it is fresh. But whatever was confirmed is on a majority of disks, so among enough logs to
 // meet every majority twice, the one that ends last holds it all, even if one disk has been rolled back.
-func compareLogs(own report, others []report, force bool) (resumption, error) {
+func compareLogs(own report, others []report, given word) (resumption, error) {
 	start := resumption{best: own}
 	reports := map[string]report{}
 	for _, r := range append([]report{own}, others...) {
@@ -97,7 +108,7 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 
 	// While a change of voters is unconfirmed, the former ones may have gone on without this log.
 	for _, voters := range []map[string]types.ID{start.best.Voters, start.best.FormerVoters} {
-		if err := checkEnough(voters, reports, force); len(voters) > 0 && err != nil {
+		if err := checkEnough(voters, reports, given); len(voters) > 0 && err != nil {
 			return resumption{}, err
 		}
 	}
@@ -106,14 +117,14 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 }
 
 // checkEnough is nil if the reports meet every majority of the voters twice.
-func checkEnough(voters map[string]types.ID, reports map[string]report, force bool) error {
+func checkEnough(voters map[string]types.ID, reports map[string]report, given word) error {
 	var intact, exposed int // A disk is exposed as empty, damaged or old if it does not know its own identity, or is a copy.
 	var silent []string
 	for address, member := range voters {
 		switch r, answered := reports[address]; {
 		case !answered:
 			silent = append(silent, address)
-		case r.Member == member && !r.Copied:
+		case r.Member == member && (!r.Copied || given == vouched):
 			intact++
 		default:
 			exposed++
@@ -127,11 +138,14 @@ func checkEnough(voters map[string]types.ID, reports map[string]report, force bo
 	case intact+exposed < majority:
 		return fmt.Errorf("only %d of %d coordinators answer: start %v; if they are gone for good, make a "+
 			"backup from the newest folder and restore it", intact+exposed, count, silent)
-	case force || intact+min(exposed, 1) >= enough:
+	case given == forced || given == vouched && intact >= majority || intact+min(exposed, 1) >= enough:
 		return nil
 	case len(silent) == 0:
 		return fmt.Errorf("%d of %d disks are empty, damaged or out of date, or their files are copies, so receipts may be lost: bring back "+
 			"their folders, or accept that and restart the coordinators with --force", exposed, count)
+	case given == vouched:
+		return fmt.Errorf("%d of the disks that answer are empty, damaged or out of date, so receipts may be only on the others: start %v; "+
+			"if they are gone for good, accept that and restart the rest with --force", exposed, silent)
 	}
 	return fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+
 		"they are gone for good and no disk was rolled back, restart the rest with --up-to-date", enough, count, silent)

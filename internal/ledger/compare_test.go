@@ -36,7 +36,7 @@ func TestNoMemberResumesWithoutWhatWasConfirmed(t *testing.T) {
 		answered := rapid.Permutation(reports).Draw(t, "order")[:rapid.IntRange(1, count).Draw(t, "answers")]
 		newcomer := report{Address: "newcomer"}
 
-		start, err := compareLogs(answered[0], append(answered[1:], newcomer), false)
+		start, err := compareLogs(answered[0], append(answered[1:], newcomer), noWord)
 		if err == nil && (start.best.End.Index < 10 || start.electionTerm <= 2 || start.member != voters[answered[0].Address]) {
 			t.Fatalf("resumed with %+v", start)
 		}
@@ -50,13 +50,26 @@ func TestALogFromBeforeAnyoneJoinedGivesWayHoweverLateItEnds(t *testing.T) {
 	founder := report{"a:1", "", false, 1, position{1, 8, 12}, 8, map[string]types.ID{"a:1": 1}, nil, 0, false}
 	joiner := report{"b:1", "", false, 2, position{1, 2, 9}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0, false}
 	for _, both := range [][]report{{founder, joiner}, {joiner, founder}} {
-		if start := testkit.Must(compareLogs(both[0], both[1:], false)); start.best.Address != joiner.Address {
+		if start := testkit.Must(compareLogs(both[0], both[1:], noWord)); start.best.Address != joiner.Address {
 			t.Errorf("%s resumed with %+v", both[0].Address, start)
 		}
 	}
 	if founder.End.Generation++; joiner.outgrew(founder) {
 		t.Error("a restored log was taken for an old one")
 	}
+}
+
+func TestVouchingCountsNoDiskThatHasLostItsLog(t *testing.T) {
+	voters := map[string]types.ID{"a:1": 1, "b:1": 2, "c:1": 3}
+	laggard := report{Address: "a:1", Member: 1, End: position{1, 2, 3}, Voters: voters}
+	damaged, moved := report{Address: "b:1"}, report{Address: "b:1", Member: 2, End: position{1, 2, 9}, Voters: voters, Copied: true}
+	for _, both := range [][]report{{laggard, damaged}, {damaged, laggard}} {
+		if _, err := compareLogs(both[0], both[1:], vouched); err == nil {
+			t.Errorf("%s goes on without the only other log that has all", both[0].Address)
+		}
+		testkit.Must(compareLogs(both[0], both[1:], forced))
+	}
+	testkit.Must(compareLogs(laggard, []report{moved}, vouched))
 }
 
 func FuzzReport(f *testing.F) {
@@ -67,7 +80,7 @@ func FuzzReport(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if start, err := compareLogs(own, []report{other}, false); err == nil && start.best.End.compare(own.End) < 0 {
+		if start, err := compareLogs(own, []report{other}, noWord); err == nil && start.best.End.compare(own.End) < 0 {
 			t.Error("it would replace its log with a shorter one")
 		}
 	})

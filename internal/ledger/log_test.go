@@ -38,11 +38,11 @@ func TestAnUnconfirmedRemovalDoesNotShrinkTheComparison(t *testing.T) {
 		&raftpb.ConfChange{Type: new(raftpb.ConfChangeRemoveNode), NodeId: new(uint64(members[4].ID))}))}
 	a, others := reportOf(0, position{1, 2, 10}, 9, removal), []report{reportOf(1, position{1, 2, 9}, 9), reportOf(2, position{1, 2, 9}, 9)}
 
-	if _, err := compareLogs(a, others, false); err == nil {
+	if _, err := compareLogs(a, others, noWord); err == nil {
 		t.Error("three of five were enough")
 	}
-	if start := testkit.Must(compareLogs(a, append(others, reportOf(3, position{1, 3, 20}, 20)), false)); start.best.Address != "d:1" {
+	if start := testkit.Must(compareLogs(a, append(others, reportOf(3, position{1, 3, 20}, 20)), noWord)); start.best.Address != "d:1" {
 		t.Errorf("resumed with %+v", start)
 	}
-	testkit.Must(compareLogs(reportOf(0, a.End, 10, removal), others, false)) // Once it is confirmed, three of four are enough.
+	testkit.Must(compareLogs(reportOf(0, a.End, 10, removal), others, noWord)) // Once it is confirmed, three of four are enough.
 }

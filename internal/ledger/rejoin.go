@@ -118,9 +118,15 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 	if patient && electing(reports) {
 		return "", resumption{}, errors.New("the others are electing a leader")
 	}
-	r, err := compareLogs(rep.stopped, reports, force || rep.isVouchedFor)
+	given := noWord
+	if force {
+		given = forced
+	} else if rep.isVouchedFor {
+		given = vouched
+	}
+	r, err := compareLogs(rep.stopped, reports, given)
 	if err == nil && len(r.silent) > 0 {
-		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), force || rep.isVouchedFor)
+		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), given)
 	}
 	if err == nil {
 		err = rep.checkGeneration(r.best, force)
