@@ -33,5 +33,5 @@ The conclusion stands for another reason. A member that is dead for good cannot 
 
 ## The owed results alone
 
-Keepers now keep the newest eight that are owed, whatever their age and size. The marked test has the proof's case, of more deaths than that.
+Keepers now keep the newest eight that are owed, whatever their age, within an eighth of any `--disk-mb`. The marked test has the proof's case, of more deaths than that.
 It costs up to eight vectors beyond the 2 GiB, which a disk that is short of room gives up. The member still needs the ledger to have its receipt, and a keeper that has not restarted.

@@ -23,7 +23,7 @@ const (
 	// A member that was counted, and may lack the result, needs that and all later ones if its trainer has no state.
 	// They are kept for this long, within the same budget. Each is an open file.
 	owedSteps = 1000
-	// So many of the newest that are owed stay whatever their age and size. Not all can, as the dead look like the absent.
+	// So many of the newest that are owed stay whatever their age. Not all can, as the dead look like the absent.
 	mostOwed = 8
 )
 
@@ -45,6 +45,7 @@ type cache struct {
 	keepsRestored bool
 	decodesLate   bool
 	budgetBytes   int64    // for the results that are kept for others
+	owedBytes     int64    // for the newest that are owed, or 0 for no bound
 	followed      []uint64 // the last few steps that the member was in
 	lent          *Result  // the last that a trainer was given, while it may have yet to open it
 	lentAt        time.Time
@@ -234,7 +235,7 @@ func (m *Member) DecodeLate(late bool) { m.cache.decodesLate = late }
 
 // KeepWithin has the member keep fewer old results for others, if they would take more than this.
 func (m *Member) KeepWithin(budgetBytes int64) {
-	m.cache.budgetBytes = min(budgetBytes, keptBudgetBytes)
+	m.cache.budgetBytes, m.cache.owedBytes = min(budgetBytes, keptBudgetBytes), max(1, budgetBytes/2)
 }
 
 // Lend keeps a result that a trainer is about to be given. A peer that wakes up goes through many steps in a moment.
@@ -250,7 +251,8 @@ func (a *cache) prune() {
 		a.followed = append(a.followed[max(0, len(a.followed)-recentSteps):], now)
 	}
 	owed := slices.Compact(slices.Sorted(maps.Values(a.owed)))
-	owed = owed[max(0, len(owed)-mostOwed):]
+	fit := cmp.Or(a.owedBytes, math.MaxInt64) / max(1, a.member.step.Layout.Plain().Bytes())
+	owed = owed[max(0, len(owed)-int(min(mostOwed, fit))):]
 	maps.DeleteFunc(a.owed, func(_, step uint64) bool { return step+owedSteps < now && !slices.Contains(owed, step) })
 	asKeeper := int64(a.stepsToKeep(now))
 	a.remove(func(r *Result) bool {

@@ -82,11 +82,11 @@ func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
 	if isKeptUntil(t, 110, 1<<30, func(m *member.Member) { m.Decide(&pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}}) }) {
 		t.Error("it is kept for a member that has gone on")
 	}
-	if !isKeptUntil(t, 1100, 100, laterDeaths(7)) {
-		t.Error("it is given up for its age or its size")
+	if isKeptUntil(t, 110, 100) {
+		t.Error("it is kept beyond the budget")
 	}
-	if isKeptUntil(t, 110, 100, laterDeaths(8)) {
-		t.Error("more than eight are kept beyond the budget")
+	if !isKeptUntil(t, 1100, 1<<30, laterDeaths(7)) {
+		t.Error("it is given up for its age")
 	}
 }
 
