@@ -851,7 +851,7 @@ type Footing struct {
 	Begun    bool `protobuf:"varint,741,opt,name=begun,proto3" json:"begun,omitempty"`
 	// The last checkpoint of others that it has found like its own state, be that settled or not.
 	Audited *Snapshot `protobuf:"bytes,742,opt,name=audited,proto3" json:"audited,omitempty"`
-	// The step of the first that it has had to go on from, unless the organiser trusts that, or 0.
+	// The step of the last that it has had to go on from, unless the organiser trusts that, or 0.
 	MissedStep uint64 `protobuf:"varint,743,opt,name=missed_step,json=missedStep,proto3" json:"missed_step,omitempty"`
 	// It has run without a script, and none has begun since. So the organiser has taken the volunteers' word so far.
 	OnlyStored    bool `protobuf:"varint,744,opt,name=only_stored,json=onlyStored,proto3" json:"only_stored,omitempty"`

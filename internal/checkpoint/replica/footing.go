@@ -43,7 +43,9 @@ func (r *Replica) refoot(change func(*pb.Footing)) error {
 	}
 	last := cmp.Or(f.Footing, &pb.Footing{})
 	next := pb.ShallowCopy(last)
-	next.UnauditedStep, next.MissedStep = r.ifPresent(next.UnauditedStep), r.ifPresent(next.MissedStep)
+	if next.UnauditedStep = r.ifPresent(next.UnauditedStep); next.MissedStep > 0 {
+		next.MissedStep = cmp.Or(r.ifPresent(next.MissedStep), next.UnauditedStep) // the first gap may outlast the last
+	}
 	change(next)
 	next.Begun = next.Begun && f.mandate.HasScript
 	next.Promised = next.Begun || f.mandate.HasScript && !f.mandate.IsRefused
@@ -76,7 +78,7 @@ func (r *Replica) restOn(file *shelf.Item) error {
 	return r.refoot(func(next *pb.Footing) {
 		miss := func(step uint64) {
 			if !next.OnlyStored && !wasChosen {
-				next.MissedStep = cmp.Or(next.MissedStep, step)
+				next.MissedStep = max(next.MissedStep, step)
 			}
 		}
 		if n.GetUnauditedStep() > next.UnauditedStep { // another archive's word is no better than what that rests on

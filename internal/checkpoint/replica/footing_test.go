@@ -80,3 +80,22 @@ func TestALifeWithoutItsScriptPardonsNoAuditThatAnArchiveHasMissed(t *testing.T)
 		}
 	}
 }
+
+func TestTrustingOneMissedAuditCoversNoLaterOne(t *testing.T) {
+	r := auditing(t)
+	for _, step := range []uint64{64, 128} {
+		r.lose(step - 43)
+		r.commit(step + 2)
+		r.name(step - 16)
+		r.name(step)
+		_ = r.tryToCatchUp() // it first says that it is stuck
+		r.catchUp()
+	}
+	for _, trusted := range []uint64{64, 128} {
+		r.mandate.TrustedStep = trusted
+		r.restartArchive()
+		if r.catchUp(); r.LacksAudit(128) != (trusted < 128) {
+			t.Errorf("trusting step %d, its footing is %v", trusted, r.footing)
+		}
+	}
+}
