@@ -101,7 +101,7 @@ func (c publishCommand) gather(ctx context.Context) (code bundle.Code, selection
 	if code.Command, err = commandOf(c.Command); err != nil {
 		return code, nil, err
 	}
-	if err := bundle.CheckPublic("the command", []byte(strings.Join(code.Command, " "))); err != nil {
+	if err := bundle.CheckPublic("the command", []byte(strings.Join(code.Command, "\n"))); err != nil {
 		return code, nil, err
 	}
 	if selection, err = bundle.Gather(ctx, c.Folder, c.Exclude, c.Include); err != nil {

@@ -12,6 +12,8 @@
 
 **Fix.** A line with `://NAME:` and a later `@` is refused, whatever lies between. The organiser sends one that has no secret with `--include FILE:LINE`, which the refusal prints. No wildcard does that.
 
-**Tests.** `TestSecretsAreFoundInAllTheirForms`, `TestALineInDoubtGoesOnlyIfItIsNamed`.
+At first the command was searched as one line, which refused `http://host:5000 recall@10`. Each word now is by itself.
+
+**Tests.** `TestEachWordOfACommandIsSearchedByItself`, `TestSecretsAreFoundInAllTheirForms`, `TestALineInDoubtGoesOnlyIfItIsNamed`.
 
 **Cost.** A template, or a port with an `@` later on its line, needs that flag. In the command itself it must move into a script.
