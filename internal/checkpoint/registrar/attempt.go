@@ -145,6 +145,7 @@ func (l *line) tick(now time.Time) {
 	if l.settleBoundary(); l.writing != nil || l.rewind.isConfirmed {
 		return
 	}
+	l.breakDeadlock(now)
 	if step := l.dueStep(now); step != l.step {
 		l.open(step)
 	}

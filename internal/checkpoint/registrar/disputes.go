@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -47,6 +48,26 @@ func (s *stage) isBorneOut(archive *Peer, step uint64) bool {
 		return !p.Archive && len(theirs.GetParts()) > 0 && !differ(own.Sketch, theirs)
 	}
 	return own != nil && !s.isOpposed(archive, step) && (len(s.shownBy(step)) > 0 || slices.ContainsFunc(s.peers, isLike))
+}
+
+// breakDeadlock has replicas replay whose saves rule each other out of every team at a halt. No step will come to tell them.
+func (l *line) breakDeadlock(now time.Time) {
+	step := l.changedAt()
+	if !l.view.AtBoundary || l.recorded(step) != unrecorded {
+		return
+	}
+	for _, s := range l.members {
+		parties := those(s.peers, func(p *Peer) bool {
+			return slices.ContainsFunc(s.peers, func(other *Peer) bool {
+				return differ(s.saveOf(p, step).GetSketch(), s.saveOf(other, step).GetSketch())
+			})
+		})
+		if len(parties) > 0 && len(s.teams(step)) == 0 && !slices.ContainsFunc(parties, func(p *Peer) bool { return !s.isRested(now, p.id()) }) {
+			l.disagreements++
+			l.open(l.step)
+			s.disagree(now, "their sketches differ", parties...)
+		}
+	}
 }
 
 func (s *stage) stands(objection *pb.Verdict) bool {

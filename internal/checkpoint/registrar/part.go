@@ -162,8 +162,8 @@ func (s *stage) objection(author, checker *Peer) string {
 	return ""
 }
 
-func (s *stage) disagree(now time.Time, why string, author, checker *Peer) outcome {
-	for _, p := range slices.Compact([]*Peer{author, checker}) {
+func (s *stage) disagree(now time.Time, why string, parties ...*Peer) outcome {
+	for _, p := range slices.Compact(parties) {
 		s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = s.id, now })
 	}
 	s.difference = why

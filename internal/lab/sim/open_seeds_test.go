@@ -36,7 +36,6 @@ func TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep(t *testing.T) {
 
 func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", "no 2 rounds in a row have answered every peer; in round 3,")
 	if v := Run(706001131, nil, States.WithTarget().AsHeavy().WithEditions()).Violation; v != nil {
 		t.Error(v)
 	}
@@ -46,6 +45,14 @@ func TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "seeds-with-states-fail", "no 2 rounds in a row have answered every peer; in round 11,")
 	if v := Run(706006308, nil, States.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", "edition 1 begins with step 2, and stage 0 has no settled checkpoint")
+	if v := Run(705001682, nil, Ties.AsHeavy().LookingAhead().WithEditions()).Violation; v != nil {
 		t.Error(v)
 	}
 }
