@@ -10,6 +10,7 @@
 
 **Fix.** Both list the results that they have synced, and the leaver stays while it has one beyond the heir's way that the heir lacks. A first fix waited 10 s, which proved nothing.
 It answers for each stage of which it has a state, or in which this leader has lately seen it.
+A first try asked that of all who list results. An archive that lacked a file then stood twice in its other stages, which got no checkpoint (`custody` 4).
 
 **Test.** `TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpHasThem`, `TestALeaverThatWasMovedWithOnlyResultsStaysForItsOldStagesArchive`, and that seed.
 

@@ -203,7 +203,7 @@ func (r *Registrar) Tick(now time.Time, view View) {
 }
 
 // stagesOf lists the stage of which a peer is advised, and those of which it has files.
-// No result names its stage, so one that lists any may have them of each in which it has lately been.
+// No result names its stage, so a leaver that lists any may have them of each in which it has lately been.
 func (r *Registrar) stagesOf(id uint64, standing *pb.Standing, advised int) (stages []*stage) {
 	add := func(index int) {
 		if index >= 0 && index < len(r.stages) && !slices.Contains(stages, r.stages[index]) {
@@ -218,7 +218,7 @@ func (r *Registrar) stagesOf(id uint64, standing *pb.Standing, advised int) (sta
 		add(int(save.Snapshot.GetStage()))
 	}
 	for index, s := range r.stages {
-		if len(standing.Results) > 0 && s.hasHad(id) {
+		if standing.Parting && len(standing.Results) > 0 && s.hasHad(id) {
 			add(index)
 		}
 	}
