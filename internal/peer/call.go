@@ -83,8 +83,8 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	}
 	if reply.Receipt != nil {
 		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Receipt.Stage)))
-	} else if reply.Status != nil && reply.Status.Joined {
-		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Status.Stage)))
+	} else if status := reply.Status; status != nil && status.Joined && (status.Step == 1 || c.knownStage.Load() == nil) {
+		c.knownStage.Store(new(uint32(status.Stage))) // a run's first plans move its peers about, while their trainers wait
 	}
 	if reply.Result != "" {
 		reply.ResultSum, reply.Zeros = fmt.Sprintf("%016x", c.sum), c.zeros

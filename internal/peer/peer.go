@@ -90,7 +90,7 @@ type Peer struct {
 	running     sync.WaitGroup
 	unread      atomic.Int32    // files that are being read, or could not be
 	working     context.Context // ends all that is running
-	// knownStage is the first that a trainer was told, or the last of which it cannot have missed word.
+	// knownStage is the one that a trainer was told as it began, or the last of which it cannot have missed word.
 	knownStage atomic.Pointer[uint32]
 
 	pumpBell, reportBell, movedBell chan struct{}
