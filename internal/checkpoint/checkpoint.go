@@ -7,7 +7,6 @@ package checkpoint
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -42,7 +41,8 @@ func NeedsNoAudit(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Ba
 // BearsOut reports whether a checkpoint's file vouches for the steps up to its own. None does that rests on an audit which
 // this archive or its author has missed, until the organiser trusts that step.
 func BearsOut(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Basis, unauditedStep uint64) bool {
-	if missed := footing.GetMissedStep(); missed > 0 && (cmp.Or(footing.UnauditedStep, missed) <= file.Step || unauditedStep > 0) {
+	restsOnOthers := unauditedStep > 0 || file.Step > footing.GetAuditedStep() && !NeedsNoAudit(nil, file, basis)
+	if missed := footing.GetMissedStep(); missed > 0 && (missed <= file.Step || restsOnOthers) {
 		return false
 	}
 	return Same(file, footing.GetAudited()) || NeedsNoAudit(footing, file, basis) && unauditedStep <= footing.GetUnauditedStep()

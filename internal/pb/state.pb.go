@@ -842,9 +842,9 @@ type Footing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last checkpoint of others that it has found like its own state, or has had to begin with.
 	Trusted *Snapshot `protobuf:"bytes,1,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	// The step of the first that it has had to begin with, and so to take on its authors' word, or 0.
+	// The step of the last that it has had to begin with, and so to take on its authors' word, or 0.
 	UnauditedStep uint64 `protobuf:"varint,2,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
-	// The step of the last that it has found true before that.
+	// The step of the last that it has found true before any such.
 	AuditedStep uint64 `protobuf:"varint,3,opt,name=audited_step,json=auditedStep,proto3" json:"audited_step,omitempty"`
 	// The archive was last started with a script, and that script has had a state.
 	Promised bool `protobuf:"varint,740,opt,name=promised,proto3" json:"promised,omitempty"`

@@ -8,8 +8,9 @@
 
 **Cause.** The footing kept the first missed step alone.
 
-**Fix.** It keeps the last. Until that is trusted, nothing since the first is borne out. A rewind past the last leaves the first.
+**Fix.** It keeps the last, and `status` and the records name that. Until it is trusted, only what rests on no volunteer is borne out.
+A first try left the first step in those, so `status` advised a word that was not enough.
 
 **Test.** `TestTrustingOneMissedAuditCoversNoLaterOne`.
 
-**Cost.** After such a rewind, the first word may be asked for again. `status` names the first step, and `export` the one that it needs.
+**Cost.** While a later gap is not trusted, the steps after an earlier, trusted one need `--step`.

@@ -43,9 +43,7 @@ func (r *Replica) refoot(change func(*pb.Footing)) error {
 	}
 	last := cmp.Or(f.Footing, &pb.Footing{})
 	next := pb.ShallowCopy(last)
-	if next.UnauditedStep = r.ifPresent(next.UnauditedStep); next.MissedStep > 0 {
-		next.MissedStep = cmp.Or(r.ifPresent(next.MissedStep), next.UnauditedStep) // the first gap may outlast the last
-	}
+	next.UnauditedStep, next.MissedStep = r.ifPresent(next.UnauditedStep), r.ifPresent(next.MissedStep)
 	change(next)
 	next.Begun = next.Begun && f.mandate.HasScript
 	next.Promised = next.Begun || f.mandate.HasScript && !f.mandate.IsRefused
@@ -84,13 +82,13 @@ func (r *Replica) restOn(file *shelf.Item) error {
 		if n.GetUnauditedStep() > next.UnauditedStep { // another archive's word is no better than what that rests on
 			miss(n.UnauditedStep)
 		}
-		if next.UnauditedStep = cmp.Or(next.UnauditedStep, n.GetUnauditedStep()); file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
+		if next.UnauditedStep = max(next.UnauditedStep, n.GetUnauditedStep()); file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
 			return
 		}
 		if !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
 			miss(file.Step)
 		}
-		next.Trusted, next.UnauditedStep = file.Snapshot, cmp.Or(next.UnauditedStep, file.Step)
+		next.Trusted, next.UnauditedStep = file.Snapshot, max(next.UnauditedStep, file.Step)
 	})
 }
 

@@ -94,7 +94,7 @@ func TestTrustingOneMissedAuditCoversNoLaterOne(t *testing.T) {
 	for _, trusted := range []uint64{64, 128} {
 		r.mandate.TrustedStep = trusted
 		r.restartArchive()
-		if r.catchUp(); r.LacksAudit(128) != (trusted < 128) {
+		if r.catchUp(); r.LacksAudit(128) != (trusted < 128) || r.standing().UnauditedStep != 128 {
 			t.Errorf("trusting step %d, its footing is %v", trusted, r.footing)
 		}
 	}
