@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -25,13 +27,23 @@ func (c *Coordinator) TradeBans(ctx context.Context, kept *pb.Bans) (*pb.Bans, e
 	}
 	all, err := c.ledger.MergeBans(ctx, kept)
 	if err == nil && who.Serial != 0 {
-		err = c.ledger.Remember(ctx, &pb.Volunteer{Id: who.ID, Name: who.Name, PublicKey: who.PublicKey, Ticket: who.Ticket, Serial: who.Serial})
+		err = c.ledger.Remember(ctx, &pb.Volunteer{Id: who.ID, Name: who.Name, Person: personOf(ctx, who.Ticket), PublicKey: who.PublicKey, Ticket: who.Ticket, Serial: who.Serial})
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	all.Seal = c.sealOfBans(all)
 	return all, nil
+}
+
+// personOf is the name that a caller gives, if its ticket was made out to that.
+func personOf(ctx context.Context, ticket uint64) string {
+	for _, name := range metadata.ValueFromIncomingContext(ctx, control.PersonHeader) {
+		if name = identity.TidyName(name); identity.CheckName(name) == nil && identity.PersonID(name) == ticket {
+			return name
+		}
+	}
+	return ""
 }
 
 // sealOfBans begins with a byte that no message does, so that no schedule's seal can pass for it.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -31,7 +32,7 @@ func (p *Peer) keepBans(ctx context.Context) {
 			continue
 		}
 		trading, cancel := context.WithTimeout(ctx, control.RedialAfter)
-		all, err := client.TradeBans(trading, kept)
+		all, err := client.TradeBans(metadata.AppendToOutgoingContext(trading, control.PersonHeader, p.config.Invite.Person), kept)
 		if cancel(); err != nil {
 			continue
 		}

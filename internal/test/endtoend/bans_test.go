@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 func TestBansOutliveARestore(t *testing.T) {
@@ -76,8 +77,8 @@ func TestAKeyThatReturnsAfterARestoreSpendsItsInviteAgain(t *testing.T) {
 	s.add(1)
 	s.settle()
 	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
-	twice := s.token.Authority.SignTicket(time.Time{}, 2)
-	late := s.add(1, func(c *peer.Config) { c.Invite.Ticket = twice })[0]
+	twice := s.token.Authority.SignTicketWithID(identity.PersonID("Zoë"), time.Time{}, 2)
+	late := s.add(1, func(c *peer.Config) { c.Invite.Ticket, c.Invite.Person = twice, "Zoë" })[0]
 	s.settle()
 	stop()
 	s.founder.Dir += "-restored"
@@ -97,6 +98,9 @@ func TestAKeyThatReturnsAfterARestoreSpendsItsInviteAgain(t *testing.T) {
 		if _, err := peer.Enrol(s.ctx, next); strings.Contains(fmt.Sprint(err), "uses are spent") != (name == "third") {
 			t.Errorf("the %s key gets %v", name, err)
 		}
+	}
+	if known := testkit.Must(coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: late.config.Name})); known.Person != "Zoë" {
+		t.Errorf("the machine is now that of %q", known.Person)
 	}
 }
 
