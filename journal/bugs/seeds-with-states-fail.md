@@ -2,7 +2,7 @@
 
 **Open.** PROMISE
 
-**How it shows.** About one fresh seed in 350 fails: [27 of the last 9,462](../380-evidence-at-a-runs-end.md), of which 23 only lose time or a step. These are about checkpoints:
+**How it shows.** About one fresh seed in 350 fails: [28 of 9,610](../380-evidence-at-a-runs-end.md), of which 24 only lose time or a step. These are about checkpoints:
 
 | Seed | How it shows | Cause |
 | --- | --- | --- |

@@ -86,7 +86,7 @@ func (s *stage) isCandidate(p *Peer, step uint64) bool {
 }
 
 // leavesInDoubt reports whether a peer will never replay. Its save is tried against both other savers', and never believed alone.
-func (p *Peer) leavesInDoubt() bool { return p.Parting && p.InDoubt }
+func (p *Peer) leavesInDoubt() bool { return p.isLeaving() && p.InDoubt && !p.Computes }
 
 func (s *stage) isTriedOut(p *Peer) bool { return s.faults[p.id()].news >= enoughToAgree-1 }
 

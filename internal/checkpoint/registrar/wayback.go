@@ -129,7 +129,8 @@ func (l *line) watch(now time.Time) {
 
 func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 	takes := countingTakes
-	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.hasPassed(p, s.changedAt()) }) {
+	mayWrite := s.recorded(s.changedAt()) == unrecorded || slices.ContainsFunc(s.teams(s.changedAt()), func(t team) bool { return !t.isLone() })
+	if mayWrite && slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.hasPassed(p, s.changedAt()) }) {
 		takes = s.patience() // a live replica's checkpoint may yet spare those steps
 	}
 	loss := &pb.ArchiveGlance_Loss{

@@ -105,3 +105,17 @@ func TestARollbackGoesToNoStepThatOnlyALiveTrainerHas(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowStepsDoNotPutOffTheOfferOnceALoneMemberHasWrittenAllThatItCan(t *testing.T) {
+	s := newSwarm(t, 1)
+	s.peers[0].CannotReplay = true
+	for range 4 {
+		s.pass(time.Minute)
+		s.train(1)
+	}
+	s.pass(5 * time.Minute)
+	s.join(0).Standing = &pb.Standing{Stuck: true, Spans: []*pb.Span{{ToStep: 1}}}
+	if s.pass(5 * time.Second); len(s.Losses()) != 1 || s.Losses()[0].Counting || s.Losses()[0].AcceptableStep != 4 {
+		t.Errorf("it shows %v", s.Losses())
+	}
+}

@@ -14,9 +14,9 @@ func (r *Replica) isInDoubt() bool { return r.duty.owed.why == wrong }
 // awaitsReplay reports whether its state is about to be given up, so that nothing of it should be saved or shown.
 func (r *Replica) awaitsReplay() bool { return r.isInDoubt() && !r.isStranded() }
 
-// isStranded is also true of a leaver in doubt, whose trainer has gone. Its save may be the sound one, and a third key's bear it out.
+// isStranded is also true once the trainer has gone, as it has finished or its peer is leaving. Its save may be the sound one, and a third key's bear it out.
 func (r *Replica) isStranded() bool {
-	return r.duty.isStranded || r.isInDoubt() && r.willing && (!r.trainer.Last || r.journey.isFinished)
+	return r.duty.isStranded || r.isInDoubt() && (r.journey.isFinished || r.willing && !r.trainer.Last)
 }
 
 // strand has a replica that cannot replay follow and save the steps again. Another's save may bear it out, or the organiser accept it.

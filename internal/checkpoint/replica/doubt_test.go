@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,5 +117,18 @@ func TestASecondTryAfterARefusedInputIsStaleIfItsStateHasComeIntoDoubt(t *testin
 	r.disk.member.Refuse(r.now, 21, errors.New("it has a NaN"))
 	if r.advice.DisagreedIn = 5; r.Bind(r.now, r.trainer()) || !r.IsStale(r.at) {
 		t.Error("it may hand in")
+	}
+}
+
+func TestATrainerThatHasFinishedLeavesItsDoubtedSaveForAThirdKeyToBearOut(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.advice.SavesEachStep = true
+	r.train(21)
+	r.last, r.advice.Released = true, true
+	r.catchUp()
+	r.advice.DisagreedIn = 5
+	r.wait(beat)
+	if s := r.standing(); !s.InDoubt || !slices.ContainsFunc(s.Saves, func(save *pb.Save) bool { return save.Snapshot.Step == 21 }) {
+		t.Errorf("it reports %v", s)
 	}
 }

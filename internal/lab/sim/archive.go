@@ -160,6 +160,9 @@ func (a *archivist) restoreItem(f *file) {
 	case f.isDeposit:
 		a.copies.Deposited(a.copies.HoldDeposit(f.archived, f, fingerprint, chunks), true)
 	default:
+		if !slices.Equal(f.data, f.synced) { // it was mended in place, and package peer syncs what it takes up
+			f.keep()
+		}
 		a.script(f.archived.Stage).shelf.AddResult(f.archived, f, fingerprint, chunks)
 	}
 }

@@ -59,6 +59,7 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"only one of a halt's two lone members can replay":      {Ties.AsHeavy().LookingAhead().WithEditions(), 703003948},
 		"an archive errs on its way from an old save":           {States.WithTarget(), 610017705},
 		"an archive in a dispute has lost its save":             {States.WithTarget().WithEditions(), 706003112},
+		"an archive takes up a result that it had mended":       {Disks.WithEditions(), 712000275},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {

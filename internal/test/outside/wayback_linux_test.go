@@ -60,8 +60,8 @@ func TestARewindRefusesARottenCheckpointAndTakesAStepThatHasNone(t *testing.T) {
 		s.archiveSteps(2, ada, ben)
 	}
 	s.archiveSteps(4, ada, ben)
-	killAll(ada.process, ben.process) // or they might replay to step 2
-	for _, path := range append(s.archived("checkpoints/stage-0-step-2"), s.archived("steps/stage-0-step-1")...) {
+	killAll(ada.process, ben.process)                                                                                 // or they might replay to step 2
+	for _, path := range append(s.archived("checkpoints/stage-0-step-[12]"), s.archived("steps/stage-0-step-1")...) { // a slow step 1 has one too
 		file := testkit.Must(os.OpenFile(path, os.O_WRONLY, 0))
 		testkit.Must(file.WriteAt([]byte("rot"), 20))
 		testkit.Check(t, file.Close())
