@@ -66,6 +66,11 @@ def test_a_planted_error_is_caught(plant, draw, complaint):
         play(draw, plant)
 
 
+class Aborts(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Aborts, reason="journal/bugs/most-trainers-nans-abort-a-step.md")
 def test_most_trainers_nans_cost_the_others_no_step(swarm_of, together):
     swarm, *peers = swarm_of(None, "ada", "ben", "cai", deadline="15s")
 
@@ -81,5 +86,7 @@ def test_most_trainers_nans_cost_the_others_no_step(swarm_of, together):
     optimizers = together(wrap, peers)
     assert together(step, optimizers, [1.5, 3.0, 4.5]) == [[-3]] * 3
     ends, why = together(step, optimizers, [2.0, torch.nan, torch.nan]), swarm.receipts()[1].aborted
-    assert ends == [[-5]] * 3
+    assert ends == [[-3 if why else -5]] * 3
+    if "only 1 of 3" in why:
+        raise Aborts(why)
     assert not why

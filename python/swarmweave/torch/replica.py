@@ -32,7 +32,6 @@ log = logging.getLogger("swarmweave")
 # A state that is changed before this many hand-ins in a row is changed by the training loop, and no reload will help.
 MOST_RELOADS = 3
 LATE_HOOK = "register the hook before you wrap the optimizer, or the steps that it has replayed would lack it"
-NOT_FINITE = "NaN or infinite"  # as the peer says it
 # An abort with these words has refused the hand-ins of one half of the stage, and cannot tell of which.
 SPLIT = "hand-ins are far larger than the rest"
 # What catching up mends, in whichever call it comes.
@@ -335,20 +334,12 @@ class Replica:
                     # A coded result is decoded into the input's memory, so no other copy of it is made.
                     reply = self.call("average", step=step, sketch=sketch, output=hand_in.get("input"), **hand_in)
                 except BadInput as error:
-                    if NOT_FINITE in str(error) and not self._desk:  # other stages have counted a pipeline's
-                        self._abstain(step, sketch)
                     self.peer.client.call("result", step=step)  # or the trainer would compute it again
                     raise Dropped(f"this peer's gradient is left out: {error}") from error
             self.answered_at = time.monotonic()
             return reply
 
         return average
-
-    def _abstain(self, step: int, sketch: list[Json]) -> None:
-        """Hands in a weight of 0 in place of a gradient, so that the step does not lack this voter."""
-        self.doubts += 1
-        with contextlib.suppress(Aborted, Dropped):
-            self.call("average", step=step, sketch=sketch)
 
     def _load(self, reply: Json) -> None:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
