@@ -2204,9 +2204,11 @@ func (x *HandIn) GetNorm() float32 {
 
 // A Miss is a hand-in that nobody waited for, so that its step may be decided before the conductor hears of it.
 type Miss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
-	AgeMs         uint32                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	AgeMs uint32                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Its weight was 0.
+	Weightless    bool `protobuf:"varint,3,opt,name=weightless,proto3" json:"weightless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2253,6 +2255,13 @@ func (x *Miss) GetAgeMs() uint32 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Miss) GetWeightless() bool {
+	if x != nil {
+		return x.Weightless
+	}
+	return false
 }
 
 type Report struct {
@@ -3568,10 +3577,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04normB\a\n" +
-	"\x05_loss\"1\n" +
+	"\x05_loss\"Q\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xfd\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x1e\n" +
+	"\n" +
+	"weightless\x18\x03 \x01(\bR\n" +
+	"weightless\"\xfd\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +

@@ -74,12 +74,16 @@ func (s Seat) overflows() bool { return !(s.Norm < largestNorm) } // NaN does to
 
 // medians are over all hand-ins, even those of peers that were dropped, so that one rejection never leads to the next.
 // Zeros say nothing of scale. A member that has yet to hand in might bring anything, so it counts as infinite.
+// A voter that has no weight this time stands for the usual scale, or one hand-in could be its own measure.
 func (s Stage) medians() (weight, norm float64) { return s.mediansBy(lowerMedian) }
 
 func (s Stage) mediansBy(median func([]float64) float64) (weight, norm float64) {
 	var weights, norms []float64
+	voters, usual := s.voters(), s.Last.GetScale()
 	for _, seat := range s.Seats {
-		switch {
+		switch _, votes := voters[seat.ID]; {
+		case votes && seat.HandedIn && seat.Weight == 0 && usual.GetNorm() > 0:
+			weights, norms = append(weights, usual.Weight), append(norms, usual.Norm)
 		case !seat.HandedIn && seat.isMember():
 			weights, norms = append(weights, math.Inf(1)), append(norms, math.Inf(1))
 		case seat.Weight > 0 && !seat.overflows():

@@ -27,8 +27,8 @@ type Seat struct {
 	Weight, Norm float64
 	// LateIn is the last step during which its trainer handed in for an earlier one, or 0.
 	LateIn uint64
-	// MissedFirstStep says that this was step 1, so it had a trainer then, though nobody knew.
-	MissedFirstStep bool
+	// IsNoNewcomer says that this hand-in was for step 1, or had a weight where the member's last had none.
+	IsNoNewcomer bool
 	// HasResigned says that it has left, finished, moved or been put out, or rests.
 	HasResigned, HasTrainer, IsSilent bool
 }

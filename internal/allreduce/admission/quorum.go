@@ -26,7 +26,7 @@ func (s Stage) voters() map[uint64]uint64 {
 	hopefuls := map[uint64]uint64{}
 	for _, seat := range s.Seats {
 		renewed, votes := enrolled[seat.ID]
-		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.MissedFirstStep
+		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.IsNoNewcomer
 		isFounder := wasThere && !s.wasSilent(seat)
 		if renewed = max(renewed, seat.LateIn); seat.HasResigned {
 			continue

@@ -129,7 +129,7 @@ func (m *Member) HandIn(now time.Time, step uint64, input Input) bool {
 		return false
 	}
 	if s := m.step; m.IsPast(step) || (s != nil && s.Step == step && !s.IsMember(s.me)) {
-		m.missedStep, m.missedAt = step, now
+		m.missedStep, m.missedAt, m.missedWeight = step, now, input.Weight
 	}
 	if m.IsPast(step) {
 		return false

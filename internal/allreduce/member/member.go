@@ -26,15 +26,16 @@ type Member struct {
 	chunkValues int
 	storage     Storage
 
-	step       *step // nil until the first schedule
-	handIns    map[uint64]*handIn
-	hasTrainer bool
-	missedStep uint64 // of the last hand-in that nobody waited for
-	missedAt   time.Time
-	early      []earlyFrame
-	earlyBytes int
-	earlyHeld  budget.Account  // the host's, for all stages
-	lostFrom   map[uint64]bool // peers whose frames went missing before there was a step to tell
+	step         *step // nil until the first schedule
+	handIns      map[uint64]*handIn
+	hasTrainer   bool
+	missedStep   uint64 // of the last hand-in that nobody waited for
+	missedAt     time.Time
+	missedWeight float64
+	early        []earlyFrame
+	earlyBytes   int
+	earlyHeld    budget.Account  // the host's, for all stages
+	lostFrom     map[uint64]bool // peers whose frames went missing before there was a step to tell
 
 	guests []*guest // its duties in other stages
 	search search
@@ -243,7 +244,7 @@ func (m *Member) Report(now time.Time, report *pb.Report) {
 		report.HandIn = &pb.HandIn{Id: h.HandIn, Weight: h.Weight, Norm: h.norm, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused, Sketch: h.Sketch, Loss: h.Loss, Trains: h.Trains}
 	}
 	if m.missedStep != 0 && m.missedStep+recentSteps >= s.Step {
-		report.Miss = &pb.Miss{Step: m.missedStep, AgeMs: uint32(now.Sub(m.missedAt).Milliseconds())}
+		report.Miss = &pb.Miss{Step: m.missedStep, AgeMs: uint32(now.Sub(m.missedAt).Milliseconds()), Weightless: m.missedWeight == 0}
 	}
 	if !s.over {
 		report.Progress = s.progress()

@@ -15,8 +15,8 @@ func (s *stage) admission() admission.Stage {
 		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || seat.hasMovedOn() || seat.isOutFor(pb.Drop_REASON_RESTING)
 		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
-			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1 && seat.absent,
-			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer() && seat.contributes(), IsSilent: isSilent,
+			LateIn: seat.lateIn, IsNoNewcomer: (seat.missedStep == 1 && seat.absent) || (seat.abstained && !seat.weightless),
+			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer(), IsSilent: isSilent,
 		}
 	})
 	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.Pipeline(s.settings, s.plan).GetMicrobatches()

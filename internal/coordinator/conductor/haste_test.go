@@ -136,3 +136,32 @@ func TestAKeyWhoseInputWasRefusedIsNotTakenForHasty(t *testing.T) {
 		t.Errorf("its hold is %v, and that of the hasty key %v", hold, r.seats[hasty].hold)
 	}
 }
+
+func TestOneStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) {
+	for _, before := range []int{0, 12} {
+		r, commits := newRush(t), 0
+		r.peers[hasty].weightless = false
+		for range before {
+			r.decide(scriptedDeadline * 3 / 2)
+		}
+		for i, p := range r.peers {
+			p.weightless, p.idle, p.handedInAt = i != hasty, false, r.now
+		}
+		r.play(scriptedHardEnd, r.holding)
+		r.nextStep()
+		for _, p := range r.peers {
+			p.weightless = false
+		}
+		for step := range 12 {
+			receipt, _ := r.decide(scriptedDeadline * 3 / 2)
+			if len(receipt.Members) == len(r.peers) {
+				commits++
+			} else if receipt.Aborted == "" && step > 0 { // until then the others could be mere helpers
+				t.Errorf("it commits step %d alone", receipt.Step)
+			}
+		}
+		if commits == 0 {
+			t.Errorf("every step after step %d aborts", before+1)
+		}
+	}
+}

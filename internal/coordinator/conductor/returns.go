@@ -143,7 +143,10 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 	if miss.GetStep() <= seat.missedStep || miss.Step >= s.step {
 		return
 	}
-	seat.missedStep, seat.lateIn = miss.Step, s.step
+	expected := seat.contributes()
+	if seat.missedStep, seat.lateIn, seat.weightless = miss.Step, s.step, miss.Weightless; seat.contributes() != expected {
+		s.reroute(now)
+	}
 	if !s.isPipelined() {
 		seat.sitsOut.noteHandIn()
 	}
