@@ -138,7 +138,7 @@ func (c *call) miss() (missed bool, stale error) {
 		return false, nil
 	}
 	if stale = c.bind(); stale == nil {
-		c.member.HandIn(time.Now(), c.Step, member.Input{}) // the conductor learns that the trainer is back
+		c.member.HandIn(time.Now(), c.Step, member.Input{Contribution: allreduce.Contribution{Weight: c.Weight}}) // the conductor learns that the trainer is back
 	}
 	c.settle()
 	ring(c.reportBell)
