@@ -1,6 +1,6 @@
 # A NaN in most trainers' batches holds a step until its deadline, and aborts it
 
-**Fixed.** PROMISE
+**Open.** PROMISE
 
 **Found by** [the differential test](../375-a-differential-test.md), in 5 of 5 draws that were picked for three trainers, frequent NaNs and no fault.
 
@@ -10,9 +10,7 @@
 
 **Tried, and taken back** (`04ad0800`). A voter whose own peer had refused its input counted as present. But a peer also refuses a short or unreadable file, so one member of eight could again commit alone.
 
-**Fix.** When its peer refuses a gradient for a NaN, the PyTorch wrapper hands in a weight of 0, as the refusal advises any trainer to. So no step reads its gradient again, and a refused input is still no vote.
-A pipeline's trainer does not, as other stages have counted its microbatches.
+**Tried, and taken back** (`ef949e9a`). The PyTorch wrapper handed in a weight of 0 after the refusal. A model testing that found [two wrong answers](a-weight-of-zero-frees-a-quick-key.md), which any weight of 0 could cause, and which are fixed.
+The abort stays all the same. NaNs in most batches suggest bad data, and the guard has nothing to compare the last gradient with.
 
-**Test.** `test_most_trainers_nans_cost_the_others_no_step`.
-
-**Cost.** The receipt mostly shows a weight of 0, and only the trainer's log names the NaN.
+**Test.** `test_most_trainers_nans_cost_the_others_no_step`, marked as expected to fail.
