@@ -27,9 +27,8 @@ func Dial(ctx context.Context, source net.IP, address string) (net.Conn, error) 
 
 // DialToShare is Dial without a proxy, from a port that other sockets may then use too.
 func DialToShare(ctx context.Context, source net.IP, address string) (net.Conn, error) {
-	dialer := dialerAt(source)
-	dialer.Control = reuseport.Control
-	return dial(ctx, dialer, address, nil)
+	// It binds first. A port that is picked only as it connects may be another connection's too, which shares it with no listener.
+	return dial(ctx, &net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Control: reuseport.Control}, address, nil)
 }
 
 func dialerAt(source net.IP) *net.Dialer {
