@@ -167,7 +167,11 @@ func TestEveryCallOfACrowdIsAnsweredThroughALeadersDeath(t *testing.T) {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
-		return peer.Enrol(ctx, peer.Config{Invite: invite, Dir: dir, Name: name, Log: quiet})
+		credentials, err := peer.Enrol(ctx, peer.Config{Invite: invite, Dir: dir, Name: name, Log: quiet})
+		if credentials == nil && err == nil {
+			return nil, ctx.Err()
+		}
+		return credentials, err
 	}
 	crowd(t, "enrol", func(ctx context.Context, i int) error {
 		credentials, err := enrol(ctx, fmt.Sprint("peer", i))
