@@ -14,4 +14,4 @@
 
 **Test.** `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too`, whose last case is expected to fail.
 
-**Cost.** A script that has loaded the right head by itself is refused too. A compiled loss may be compiled twice.
+**Cost.** A script that has loaded the right head by itself is refused too, and so is a teacher in one module with its student, until the stage is given as its own `model`. The first advice, to give the student, renamed a running pipeline's tensors. A compiled loss may be compiled twice.

@@ -73,8 +73,8 @@ def test_an_output_of_weights_that_were_changed_and_put_back_is_held():
         raise Symptom
 
 
-def stage_beside(peer, body, loss):
-    part = Part(body, torch.optim.SGD(body.parameters()))
+def stage_beside(peer, body, loss, model=None):
+    part = Part(body, torch.optim.SGD(body.parameters()), model=model)
     return Stage(peer, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, loss)
 
 
@@ -97,6 +97,16 @@ def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too
     with pytest.raises(swarmweave.Error, match="the loss uses"):
         stage.step()
         raise Symptom
+
+
+def test_a_stage_that_is_its_own_model_may_have_a_teacher_in_one_module_with_it(swarm_of):
+    def loss(output, labels):
+        return (output - teacher(labels).detach()).square().mean()
+
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    student, teacher = nn.ModuleList([nn.Linear(4, 4), nn.Linear(4, 4)])
+    stage_beside(ada, student, loss)
+    assert stage_beside(ada, student, loss, model=student).step().microbatches
 
 
 def test_a_teacher_is_no_part_of_the_model(swarm_of):
@@ -190,7 +200,7 @@ def test_a_nan_in_a_backward_pass_spoils_no_other_microbatch():
 
 def test_an_export_has_the_statistics_of_all_machines(swarm_of, together, tmp_path):
     def train(optimizer, mean):
-        optimizer.part.module(torch.tensor([[-1.0], [1.0]]) + mean)[0].sum().backward()
+        optimizer.part.module(torch.tensor([[-1.0], [1.0]]) * (mean - 2) + mean)[0].sum().backward()
         optimizer.step()
 
     swarm, *peers = swarm_of(None, "ada", "ben")
@@ -201,5 +211,5 @@ def test_an_export_has_the_statistics_of_all_machines(swarm_of, together, tmp_pa
     )
     together(train, optimizers, [2, 4])
     together(swarmweave.Peer.close, peers)
-    mean = safetensors.torch.load_file(swarm.export(tmp_path / "export") / "model.safetensors")["running_mean"].item()
-    assert mean == 3
+    export = safetensors.torch.load_file(swarm.export(tmp_path / "export") / "model.safetensors")
+    assert (export["running_mean"].item(), export["running_var"].item()) == (3, pytest.approx((0 + 8) / 2))

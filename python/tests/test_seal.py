@@ -148,7 +148,7 @@ def test_running_statistics_are_exported_and_are_no_divergence(swarm_of, togethe
     export, late = exported(swarm, tmp_path, 16), train(wrap(swarm.add_peer("cai"), new_normed()), 16)
     for taken in (export, late):
         means, variances = (torch.stack([state[name] for state in states]) for name in STATISTICS)
-        mean = [means.mean(0), variances.log().mean(0).exp()]
+        mean = [means.mean(0), variances.mean(0)]
         torch.testing.assert_close([taken[name] for name in STATISTICS], mean)
         assert_same(taken | {name: states[0][name] for name in STATISTICS}, states[0])
 

@@ -110,10 +110,12 @@ class Estimate:
             self._missed, own = 0, self._own()
         self._seen, (origin, unit) = own, self._frame()
         change = (self._coded(own) - origin) / unit
-        self._is_near = bool((change.abs() <= MOST_CHANGE).all())
         if self._has_moved and change.isfinite().all():
+            sent = torch.stack([change[0].clamp(-MOST_CHANGE, MOST_CHANGE), change[1].clamp(max=MOST_CHANGE)])
+            self._is_near = sent.equal(change)
+            sent[1].expm1_()  # in a mean of logarithms, one member's constant channel would outweigh all others
             values[BLOCK - 1] = 1
-            values[BLOCK : BLOCK + change.numel()] = change.clamp(-MOST_CHANGE, MOST_CHANGE).flatten()
+            values[BLOCK : BLOCK + sent.numel()] = sent.flatten()
         return values
 
     def follow(self, average: torch.Tensor, *, has_others: bool = True) -> None:
@@ -124,10 +126,12 @@ class Estimate:
             self._missed, self._is_outdated = max(0, self._missed - 1), False
         share, (origin, unit) = average[BLOCK - 1].item(), self._frame()
         change = average[BLOCK : BLOCK + origin.numel()].view_as(origin).cpu() / share
-        if 0 < share < 2 and change.square().mean().sqrt() < 2 * MOST_CHANGE:  # the coding adds to it
-            self._estimate = (origin + unit * change.clamp(-MOST_CHANGE, MOST_CHANGE)).clamp(-1e38, 1e38)
+        if 0 < share < 2 and change.square().mean().sqrt() < 2 * math.exp(MOST_CHANGE):  # the coding adds to it
+            change[1] = change[1].clamp(min=-1).log1p()
+            taken = change.clamp(-MOST_CHANGE, MOST_CHANGE)
+            self._estimate = (origin + unit * taken).clamp(-1e38, 1e38)
             if has_moved:
-                self._is_shared = has_others and self._is_near
+                self._is_shared = has_others and self._is_near and taken.equal(change)
             else:
                 self._missed, self._is_outdated = self._missed + 1, True
 

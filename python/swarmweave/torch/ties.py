@@ -95,8 +95,8 @@ class Outsiders(TorchFunctionMode):
 
 def _lacking(name: str) -> Error:
     return Error(
-        f"the loss uses {name}, which this stage lacks: give it to its optimizer. If it is a teacher's, pass only "
-        "the student as Part(model=...)"
+        f"the loss uses {name}, which this stage lacks: give it to its optimizer. If it is a teacher's, pass the "
+        "stage's own module as Part(model=...), or in a new run the whole student"
     )
 
 
