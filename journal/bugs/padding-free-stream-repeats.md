@@ -12,6 +12,8 @@
 
 **What lost.** To count in the collator. That runs in other processes, so the count would have to travel in a batch of any type.
 
-**Test.** `test_a_place_counts_samples_that_a_collator_has_joined`.
+**What failed.** At first the rows in a checkpoint of `15125bd6` were read as samples, so an upgrade repeated as much. A model testing the fix found that. Such a place is now skipped by rows.
+
+**Tests.** `test_a_place_counts_samples_that_a_collator_has_joined`, `test_an_older_releases_place_counts_rows`.
 
 **Cost.** An epoch's last batch still counts by its rows. As before, a change of size may be off by the one batch in which the place lies.

@@ -143,7 +143,7 @@ class Trainer(transformers.Trainer):
         return loss
 
     def _init_training_state(self, *arguments: Any, **settings: Any) -> Any:
-        self._first_place, self._bookmark = Place(), None
+        self._first_place, self._rows_read, self._bookmark = Place(), 0, None
         epochs, _ = super()._init_training_state(*arguments, **settings)
         self._stream = self._read_stream() if isinstance(self.train_dataset, torch.utils.data.IterableDataset) else None
         # The trainer would skip batches by the swarm's steps. Dealt samples are new, and a stream keeps its own place.
@@ -154,6 +154,8 @@ class Trainer(transformers.Trainer):
         samples = self.state.global_step * self.args.gradient_accumulation_steps * self.args.train_batch_size
         place = self.state.stateful_callbacks.pop(IN_CHECKPOINTS, {"samples": samples})
         own = [self.dataset_name, self._index]
+        if "epoch" in place and "of" not in place:  # an older release has counted the batches' rows
+            self._rows_read = place.pop("samples")
         if place.pop("of", own) == own:
             self._first_place = Place(**place)
         super()._load_callback_state()
@@ -168,11 +170,13 @@ class Trainer(transformers.Trainer):
                 loader.set_epoch(epoch)
             if bookmark:
                 bookmark.open(epoch)
-            samples = 0
+            samples, rows = 0, self._rows_read if bookmark and epoch == self._first_place.epoch else 0
             for batch in loader:
                 samples += _read_for(batch, loader)
-                if not bookmark or bookmark.advance(Place(epoch, samples)):
+                if (not bookmark or bookmark.advance(Place(epoch, samples))) and rows <= 0:
                     yield batch
+                else:
+                    rows -= _samples(batch)
             if not samples:
                 return
 

@@ -1,6 +1,7 @@
 """A framework's data and its count of steps follow the run, whatever its own checkpoints say."""
 
 import itertools
+import json
 import random
 import shutil
 import threading
@@ -218,10 +219,20 @@ def test_a_loader_is_not_given_the_state_of_another_stream(swarm_of, tmp_path, m
     assert trainer.model.weight.tolist() == [2, 2, 1, 1] + [0] * 8
 
 
-def test_a_place_counts_samples_that_a_collator_has_joined(swarm_of, tmp_path):
-    def join(samples):
-        return {"x": sum(sample["x"] for sample in samples)[None]}
+def join(samples):
+    return {"x": sum(sample["x"] for sample in samples)[None]}
 
+
+def test_an_older_releases_place_counts_rows(swarm_of, tmp_path):
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "checkpoint-2/trainer_state.json"
+    train(ada, tmp_path, 2, rows=3, data_collator=join)
+    (state := json.loads(file.read_text()))["stateful_callbacks"]["swarmweave_stream"] = {"epoch": 0, "samples": 2}
+    file.write_text(json.dumps(state))
+    (ada.dir / "streams.sqlite").unlink()
+    assert train(ada, tmp_path, 3, True, rows=3, data_collator=join) == first(9)
+
+
+def test_a_place_counts_samples_that_a_collator_has_joined(swarm_of, tmp_path):
     _, ada = swarm_of(None, "ada")
     for steps, rows, samples in [(1, 4, 4), (3, 2, 8), (4, 4, 12)]:
         assert train(ada, tmp_path, steps, rows=rows, data_collator=join) == first(samples)
@@ -246,6 +257,29 @@ def test_a_stream_that_the_global_generators_shuffle_keeps_its_order(swarm_of, t
             trainer.save_checkpoint(file)
             weights = trainer.model.weight.tolist()
         assert sorted(weights) == sorted(first(steps))
+
+
+class Reshuffled(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Reshuffled, reason="journal/bugs/dropout-reshuffles-a-resumed-stream.md")
+def test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout(swarm_of, tmp_path, monkeypatch):
+    class Sharded(Stream):
+        def __iter__(self):
+            for shard in torch.eye(SIZE).split([4, 8]):
+                yield from ({"x": row} for row in shard[torch.randperm(len(shard))])
+
+    def forward(self, x, plain=Tally.forward):
+        return plain(self, x + 0 * torch.nn.functional.dropout(x))
+
+    _, ada = swarm_of(None, "ada")
+    monkeypatch.setattr(Tally, "forward", forward)
+    assert sorted(train(ada, tmp_path, 8, stream=Sharded)) == sorted(first(8))
+    uses = train(ada, tmp_path, SIZE, stream=Sharded)
+    assert sum(uses) == SIZE
+    if max(uses) > 1:
+        raise Reshuffled
 
 
 class Endless(Stream):
