@@ -14,6 +14,6 @@
 
 **Tests.** `test_an_export_has_the_statistics_of_all_machines`, `test_running_statistics_are_exported_and_are_no_divergence`.
 
-**Cost.** The mean has the coding's noise. With two members on like data at 4.4 bits, the variances were 1.3% from the true mean, where one machine's own were 3.9%.
+**Cost.** The mean has the coding's noise. With two members on like data at 4.4 bits, the variances were 1.3% from the true mean, where one machine's own were 3.9%. At 2.3 bits they were 6%, and so worse than those.
 Any member can now mislead an export's statistics, as before only in the archive.
 The mean moves by at most four deviations in a step. A trainer that is further from it, as in a run's first steps, saves its own.
