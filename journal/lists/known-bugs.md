@@ -130,6 +130,7 @@ The proofs and later finds that are not fixed.
 | [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
+| [Dropout on a CPU reshuffles a resumed stream's shard](../bugs/dropout-reshuffles-a-resumed-stream.md) | `test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestAStragglerGainsNoTimeByAWrongForecast` |
