@@ -680,3 +680,26 @@ func TestAHeavyNewcomerToAPipelineIsHeldAgainstItsLike(t *testing.T) {
 	s.run(3, nil)
 	s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
 }
+
+// A quick peer of a pipeline often has all of a step's microbatches.
+func TestStepsAloneDoNotMakeASlipUsual(t *testing.T) {
+	for _, isSpike := range []bool{false, true} {
+		s := newStage(t, 4, 4, 4)
+		s.isPipelined = true
+		s.run(30, s.allCount)
+		for seat, v := range s.volunteers {
+			v.gradient = func(values []float32) {
+				if seat > 0 && s.step%12 != 0 {
+					clear(values)
+				} else if seat == 0 || isSpike {
+					times(10)(values)
+				}
+			}
+		}
+		if s.run(24, nil); isSpike {
+			s.wantSuspended(pb.Offence_OFFENCE_SIZE)
+		} else {
+			s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+		}
+	}
+}

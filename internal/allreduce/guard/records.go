@@ -60,7 +60,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 			record.Alarms++
 			charge(record, causes[seat])
 			agreed[seat] = nil // or a reversal would become usual
-		} else if p.contributes() && outcome.Digest != nil && !s.isUncleared(next, p) {
+		} else if p.contributes() && outcome.Digest != nil && !w.isUnwitnessed && !s.isUncleared(next, p) {
 			noteSound(record, p.Weight, found)
 			s.noteOddity(record, found.isOdd)
 		}

@@ -33,6 +33,8 @@ type weighing struct {
 	// The standard is the medians of the weights and of the energies' logarithms. There is none without three voices.
 	weight, logEnergy float64
 	hasStandard       bool
+	// One of a pipeline's members has had all the microbatches. Such a step makes nothing usual, and clears nobody.
+	isUnwitnessed bool
 	// The logarithm of the largest norm that has been usual. Data that the model has yet to learn gives gradients like those.
 	peak float64
 	// What a microbatch usually weighs, or 0, and how well a member usually agrees.
@@ -73,14 +75,18 @@ func (s *Step) weigh(peers []Peer) weighing {
 			weights, energies = append(weights, p.Weight), append(energies, math.Log(p.Weight)+2*found.logNorm)
 		}
 	}
-	if last := s.last.GetGradients(); len(weights) == 2 && s.last.GetWeight() > 0 { // the step before breaks the tie
+	// The step before breaks a tie. It cannot tell a lone gradient's slip from a true spike, so it speaks only against a suspect's.
+	hasIdle := slices.ContainsFunc(peers, func(p Peer) bool { return p.IsMember && p.IsPipelined && (p.Weight == 0 || p.Norm <= leastNorm) })
+	isSuspect := func(p Peer) bool { return p.contributes() && s.records[p.ID].GetAlarms() > 1 }
+	for len(weights) < 3 && s.last.GetWeight() > 0 && (len(weights) == 2 || (hasIdle && slices.ContainsFunc(peers, isSuspect))) {
 		weight := float64(s.last.Weight)
-		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(last.LogSize))
+		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(s.last.Gradients.GetLogSize()))
 	}
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
 	if w.peak = w.logNorm(); s.last != nil && s.last.PeakLogNorm != nil {
 		w.peak = float64(*s.last.PeakLogNorm)
 	}
+	w.isUnwitnessed = hasIdle && !w.hasStandard
 	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
 	for seat, agreement := range agreements(peers) {
@@ -197,7 +203,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 			sound, logNorm, logWeight = sound+1, logNorm+found.logNorm, logWeight+math.Log(peers[seat].Weight)
 		}
 	}
-	if sound == 0 {
+	if sound == 0 || (w.isUnwitnessed && last.GetWeight() > 0) {
 		return last.GetGradients(), last.GetWeight()
 	}
 	usualNorm := median(logNorms)
