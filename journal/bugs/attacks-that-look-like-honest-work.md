@@ -5,7 +5,7 @@
 **Found** while making the guard leave honest runs alone. K47, K48.
 
 **It shows** when a member negates its gradients at their usual size, or from its first step claims far too much weight, or outside a pipeline has up to 25 times the size. `status` names it, but it counts in full.
-A flipped sign costs about 4% of the final loss, where the aim is 2%. The first steps of any other attack count too, which costs up to 1% in a run of 600 steps, and 3.4% in one of 150.
+A flipped sign costs about 4% of the final loss, where the aim is 2%. The first steps of any other attack count too, which costs up to 1% in a run of 600 steps, 3.4% in one of 150, and 7.1% in a small pipeline.
 
 **Cause.** Honest data of another label, a large batch of other data, a joiner's unlearnt data and an honest spike give the same measures. The rules that caught these attacks changed honest runs.
 
