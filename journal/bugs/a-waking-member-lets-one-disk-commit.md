@@ -12,4 +12,6 @@
 
 **Test.** `TestAMemberThatWakesWithoutTheResultLetsNoStepOfFourCommitOnOneDisk`.
 
+**The same elsewhere.** In `states --heavy` 714001481 all peers lost power, and two keepers' silence passed for slow disks, which are not waited for. Only a keeper's own reports now show its disk to be slow (`TestAKeepersSilenceIsNoSignOfASlowDisk`).
+
 **Cost.** Such a step waits for slow downloads if most of its members have them, for half a deadline from when its result was made, and then aborts.

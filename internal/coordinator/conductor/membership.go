@@ -131,7 +131,7 @@ func (s *stage) blameDisks(now time.Time) {
 			seat.syncingAt, seat.unsynced, seat.slowToSync = time.Time{}, false, false
 		case seat.keeper && seat.holds():
 			seat.syncingAt = cmp.Or(seat.syncingAt, now)
-			overdue := now.Sub(seat.syncingAt) > max(commit.RoundTrips, s.deadline/8) && (seat.slowToSync || s.elapsed(now) > s.deadline)
+			overdue := seat.progressAt.Sub(seat.syncingAt) > max(commit.RoundTrips, s.deadline/8) && (seat.slowToSync || s.elapsed(now) > s.deadline)
 			seat.unsynced = kept && (overdue || seat.unsynced)
 			seat.slowToSync = seat.slowToSync || seat.unsynced
 		}

@@ -110,3 +110,20 @@ func TestAMemberThatWakesWithoutTheResultLetsNoStepOfFourCommitOnOneDisk(t *test
 	s.play(time.Second, s.holding)
 	s.checkAllCount()
 }
+
+func TestAKeepersSilenceIsNoSignOfASlowDisk(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	onlyTheFirstKeeps := func(seat int) *pb.Progress {
+		p := s.holding(seat)
+		p.OnDisk = seat == 0
+		return p
+	}
+	s.play(scriptedDeadline-time.Second, waiting)
+	s.play(3*paceEvery, onlyTheFirstKeeps)
+	for _, p := range s.peers { // a leader that hears nobody takes nobody for lost
+		p.dead = true
+	}
+	if s.play(scriptedHardEnd, onlyTheFirstKeeps); s.outcome.GetDigest() != nil {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
