@@ -12,7 +12,7 @@ On `0d96aad0`, from seed 711,000,000, 20 of 7,990 failed, and 8 of 1,620 with ov
 | A sound peer is dropped | 3 |
 | No progress, or no checkpoint, 90 s after the faults | 3 |
 
-Drafts of that commit told other seeds, and some of those [still fail](bugs/seeds-with-states-fail.md), so the zero is no bound.
+The zero is no bound. Just before `94ca550c`, from seed 714,000,000, 14 of 7,875 and 2 of 1,584 failed, and [two of those are about copies](bugs/seeds-with-states-fail.md).
 
 ## What the traces had in common
 

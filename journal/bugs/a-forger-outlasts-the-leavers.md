@@ -11,7 +11,7 @@ After two disagreements the step was given up, though the third pair had not bee
 
 **Fix.** A leaver's save is wanted until a file is agreed, and calls for that checkpoint at once. A peer in doubt still shows its save if it is leaving, or its trainer has finished. That is tried against both other savers', and never believed alone.
 
-**What failed.** To let it go once two who stay have the same digest: a forger echoes one.
+**What failed.** To let it go once two who stay have the same digest: a forger echoes one. To keep it while an archive replays: it waited its minute, and exited with an error (`TestALeaverDoesNotWaitForAnArchivesReplay`).
 
 **Tests.** The first four seeds, and `TestATrainerThatHasFinishedLeavesItsDoubtedSaveForAThirdKeyToBearOut`. By its log, that case once failed `TestTheLastStepIsExportedThoughTheNewcomersThatReplayItSaveOtherBytes` under load.
 

@@ -12,6 +12,9 @@
 | `states --target` 706006308 | No rollback comes in 90 s (K73). | A result is lost, and a forger claims its step. Not traced further. |
 | `states --heavy --target` 706005454, `lies --heavy --target` 706006714 | A stage stands still, or aborts every step (K72). | Not traced. |
 | `states` 610008283, `states --editions` 710001413 | Two keys write a checkpoint beside an archive. | In the first, it is still in doubt from the storm. |
+| `custody --heavy` 714002650 | A leaver is let go with the only way to a step. | It had just restarted, and reported no file. A real peer first waits until it has read them, which the simulated one does not. |
+| `states --heavy` 714001481 | A step of three members commits with one copy, just after all lose power. | Not traced. |
+| `states --heavy --target` 714003154 | One key is believed alone, beside a member that was moved. | That one was moved before it had saved the step. |
 | `states --heavy` 610022117 | An old file stays. | It is still listed: the judge takes a large state's interval for a small one's. |
 
 **Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep` and `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` are expected to fail.

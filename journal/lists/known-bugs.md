@@ -33,7 +33,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K27 | open | [A lone member with bad memory commits a wrong digest](../bugs/lone-member-wrong-digest.md) | `TestALoneMembersWrongDigestIsNotCommitted` |
 | K28 | partly fixed | [A replica that hands in alone is believed](../bugs/lone-replica-is-believed.md) | `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut` |
 | K29 | open | [A mishap within the tolerance passes for rounding](../bugs/small-mishap-passes-for-rounding.md) | `TestAMishapWithinTheToleranceIsRefused` |
-| K30 | fixed | [One key was believed alone, though a member that had been moved had saved the step](../bugs/a-moved-members-save-was-ignored.md) |  |
+| K30 | partly fixed | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md); [One key was believed alone, though a member that had been moved had saved the step](../bugs/a-moved-members-save-was-ignored.md) |  |
 | K31 | fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) |  |
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
@@ -132,6 +132,7 @@ The proofs and later finds that are not fixed.
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [Dropout on a CPU reshuffles a resumed stream's shard](../bugs/dropout-reshuffles-a-resumed-stream.md) | `test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
+| [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestTheSurvivorOfADisagreementWritesNoCheckpoint` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestAStragglerGainsNoTimeByAWrongForecast` |
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |

@@ -41,10 +41,10 @@ func (r *Registrar) Needs(id uint64) bool {
 }
 
 // isWanted reports whether a peer has the state after a step, and those who stay have yet to show that they can do without it.
-// Until a file is agreed, any two saves may prove to differ, with no trainer left to replay.
+// Until a file is agreed or an archive's script is drawn, any two saves may prove to differ, with no trainer left to replay.
 func (s *stage) isWanted(p *Peer, step uint64) bool {
 	staying := those(s.peers, func(other *Peer) bool { return !other.Archive && !other.isLeaving() && s.saveOf(other, step) != nil })
-	isSpare := step == s.step && s.file != nil && len(staying) > 1 && len(s.stayers()) >= enoughToAgree
+	isSpare := step == s.step && (s.file != nil || s.basis == pb.Checkpoint_BASIS_ARCHIVE) && len(staying) > 1 && len(s.stayers()) >= enoughToAgree
 	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && !isSpare
 }
 

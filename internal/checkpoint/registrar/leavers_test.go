@@ -140,3 +140,16 @@ func TestALeaverThatWasMovedWithOnlyResultsStaysForItsOldStagesArchive(t *testin
 	archive.Standing = &pb.Standing{Spans: []*pb.Span{{ToStep: 5}}}
 	s.wantNeeded(false, "it has taken that")
 }
+
+func TestALeaverDoesNotWaitForAnArchivesReplay(t *testing.T) {
+	s := newSwarm(t, 5)
+	s.archive(true).mute = true
+	s.train(16)
+	leaver := s.peers[0]
+	leaver.Parting, leaver.Computes = true, false
+	for _, p := range s.peers[1:] {
+		p.Spans = []*pb.Span{{ToStep: 16}}
+	}
+	s.train(2)
+	s.wantNeeded(false, "four stay, and the archive computes the step again")
+}
