@@ -136,3 +136,4 @@ The proofs and later finds that are not fixed.
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestAStragglerGainsNoTimeByAWrongForecast` |
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
+| [A pipeline's first step can abort while its peers are still joining](../bugs/a-first-plan-of-one-aborts-step-one.md) | no test |
