@@ -9,6 +9,8 @@ After a coordinator's restart, one slip is enough, if the wrong peer returns fir
 
 **Cause.** A lone team is drawn once the other has been silent for 30 s. Disagreements are only in the leader's memory, and no record tells the exporter of one.
 
-**Not tried yet.** Store the disagreement in the ledger, draw no lone team until the other key is revoked, and have `export` ask for `--step`.
+**Fixed in part.** No lone team is drawn for a disputed step, or during a tie, until the other key is revoked. So a sound survivor's last step waits for that too.
 
-**Test.** `TestTheSurvivorOfADisagreementWritesNoCheckpoint` is expected to fail.
+**Left.** A new leader knows of a tie, but not of a difference that only the files showed. That needs a record in the ledger, which has not been tried.
+
+**Tests.** `TestTheSurvivorOfADisagreementWritesNoCheckpoint` passes. `TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement` is expected to fail.

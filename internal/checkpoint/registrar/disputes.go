@@ -70,6 +70,16 @@ func (l *line) breakDeadlock(now time.Time) {
 	}
 }
 
+// isChallenged reports whether a key must not be believed alone for a step. Silence ends no disagreement, and no tie.
+func (s *stage) isChallenged(p *Peer, step uint64) bool {
+	for id, f := range s.faults {
+		if id != p.id() && f.disagreedIn != 0 && f.news > 0 && f.step >= step {
+			return true
+		}
+	}
+	return p.leavesInDoubt() || slices.ContainsFunc(s.last.GetTie(), func(party *pb.Volunteer) bool { return party.Id != p.id() && !s.revoked[party.Id] })
+}
+
 func (s *stage) stands(objection *pb.Verdict) bool {
 	return objection != nil && !s.rollbacks().Undid(objection.Compared.GetStep())
 }

@@ -92,20 +92,25 @@ func TestTwoKeysInLeagueWriteNoCheckpointAgainstFourSoundOnes(t *testing.T) {
 	}
 }
 
-func TestTheSurvivorOfADisagreementWritesNoCheckpoint(t *testing.T) {
-	testkit.KnownBug(t, "a-disputes-survivor-is-exported", "its file is written")
-	for _, hasNewLeader := range []bool{false, true} {
-		s := newSwarm(t, 2)
-		s.peers[0].wrong = true
-		s.train(3)
-		if s.pass(time.Minute); len(s.written) > 0 {
-			t.Fatalf("while both answer, the ledger has %v", s.written)
-		}
-		if s.peers[0].CannotReplay, s.peers[1].dead = true, true; hasNewLeader {
-			s.takeOver()
-		}
-		if s.pass(5 * time.Minute); len(s.written) > 0 {
-			t.Error("its file is written")
-		}
+func wantNoCheckpointByTheSurvivor(t *testing.T, meanwhile func(*swarm)) {
+	s := newSwarm(t, 2)
+	s.peers[0].wrong = true
+	s.train(3)
+	if s.pass(time.Minute); len(s.written) > 0 {
+		t.Fatalf("while both answer, the ledger has %v", s.written)
 	}
+	s.peers[0].CannotReplay, s.peers[1].dead = true, true
+	meanwhile(s)
+	if s.pass(5 * time.Minute); len(s.written) > 0 {
+		t.Error("its file is written")
+	}
+}
+
+func TestTheSurvivorOfADisagreementWritesNoCheckpoint(t *testing.T) {
+	wantNoCheckpointByTheSurvivor(t, func(*swarm) {})
+}
+
+func TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement(t *testing.T) {
+	testkit.KnownBug(t, "a-disputes-survivor-is-exported", "its file is written")
+	wantNoCheckpointByTheSurvivor(t, (*swarm).takeOver)
 }

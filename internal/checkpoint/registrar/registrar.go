@@ -83,6 +83,7 @@ type Registrar struct {
 	stages           []*stage
 	floors           []uint64
 	wear             wear
+	revoked          map[uint64]bool
 	cameAt           map[uint64]time.Time // by key: since when every view has had it
 	// These wait for Drain.
 	toStore, toDelete []*pb.Checkpoint
@@ -132,7 +133,7 @@ type stage struct {
 func New(now time.Time, config Config) *Registrar {
 	config.Interval, config.SettleAfter = cmp.Or(config.Interval, Interval), cmp.Or(config.SettleAfter, SettleAfter)
 	config.LargeBytes = cmp.Or(config.LargeBytes, checkpoint.LargeBytes)
-	r := &Registrar{config: config, bornAt: now, viewedAt: now, wear: wear{}, view: View{ResultBytes: make([]uint64, len(config.Last)), Incomplete: true}}
+	r := &Registrar{config: config, bornAt: now, viewedAt: now, wear: wear{}, revoked: map[uint64]bool{}, view: View{ResultBytes: make([]uint64, len(config.Last)), Incomplete: true}}
 	for index, last := range config.Last {
 		if index == 0 || !config.Pipelined {
 			took := time.Duration(last.GetElapsedMs()) * time.Millisecond
@@ -310,6 +311,7 @@ func (r *Registrar) Miss(at *pb.Position) { r.Learn(&pb.Receipt{Stage: at.Stage,
 
 // Revoke takes back what a key has computed for a checkpoint that is not written yet, and its disagreements.
 func (r *Registrar) Revoke(id uint64) {
+	r.revoked[id] = true
 	for _, s := range r.stages {
 		if delete(s.faults, id); s.isDrawn(id) && s.writing == nil {
 			s.part = part{}

@@ -134,7 +134,7 @@ func (s *stage) teams(step uint64) (teams []team) {
 		teams = append(teams, team{moved.id(), members[0].id(), pb.Checkpoint_BASIS_TWO_KEYS})
 	} else if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))
-	} else if len(members) == 1 && !members[0].leavesInDoubt() && (s.hasTrained(members[0], step) || s.hasStandIn(members, step)) {
+	} else if len(members) == 1 && !s.isChallenged(members[0], step) && (s.hasTrained(members[0], step) || s.hasStandIn(members, step)) {
 		teams = append(teams, s.alone(members[0], step))
 	}
 	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
