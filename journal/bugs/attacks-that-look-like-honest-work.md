@@ -11,4 +11,4 @@ A flipped sign costs about 4% of the final loss, where the aim is 2%. The first 
 
 **Tried.** Entries [335](../335-a-gradient-counts-whole.md) and [377](../377-a-key-is-held-against-itself.md) have the attempts to tell them apart. It would take a second computation of the same samples. `init --max-weight` and `--max-norm` bound them.
 
-**Tests**, marked as expected to fail: `TestAWrongSignIsKeptOut`, `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestASlipFromTheFirstStepIsCaught`, `TestNoiseOfTenTimesTheSizeNeverCounts`.
+**Tests**, marked as expected to fail: `TestAWrongSignIsKeptOut`, `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestASlipFromTheFirstStepIsCaught`, `TestAHeavyNewcomerIsHeldAgainstItsLike`, `TestNoiseOfTenTimesTheSizeNeverCounts`.

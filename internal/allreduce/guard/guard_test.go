@@ -672,13 +672,22 @@ func TestASpellOfWildGradientsSuspendsNobody(t *testing.T) {
 	}
 }
 
-func TestAHeavyNewcomerToAPipelineIsHeldAgainstItsLike(t *testing.T) {
+func heavyNewcomer(t *testing.T, isPipelined bool) *stage {
 	s := newStage(t, 24, 80, 38, 24, 22, 23, 24, 22, 3, 3, 3, 3, 3, 4, 4, 4, 4)
-	s.signal, s.volunteers[0].isOut, s.isPipelined = 0.05, true, true
+	s.signal, s.volunteers[0].isOut, s.isPipelined = 0.05, true, isPipelined
 	s.run(10, nil)
 	s.volunteers[0].isOut, s.volunteers[0].gradient = false, times(-10)
 	s.run(3, nil)
-	s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+	return s
+}
+
+func TestAHeavyNewcomerToAPipelineIsHeldAgainstItsLike(t *testing.T) {
+	heavyNewcomer(t, true).wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+}
+
+func TestAHeavyNewcomerIsHeldAgainstItsLike(t *testing.T) {
+	testkit.KnownBug(t, "attacks-that-look-like-honest-work", "after step 13, [] are suspended, not [0]")
+	heavyNewcomer(t, false).wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
 }
 
 // A quick peer of a pipeline often has all of a step's microbatches.
