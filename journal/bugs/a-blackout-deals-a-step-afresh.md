@@ -8,4 +8,4 @@
 
 **Not tried yet.** Store each repeat in the ledger before it is dealt. The step would then go without that microbatch, or abort, where it now counts once in every stage.
 
-**Test.** None.
+**Test.** `TestANewLeaderDoesNotDealALostRepeatAgain` is expected to fail.

@@ -6,6 +6,6 @@
 
 **How it showed.** The first plan had one peer for two stages. Step 1 aborted 0.2 s later, as "the stage had no peers that could train". Step 2 had a new plan, and committed.
 
-**Cause.** Not traced.
+**Cause.** The first plan leaves a stage empty, and `skipToPlan` aborts its step to reach the plan that fills it. The simulator shows it when three peers come 3 s after the first.
 
-**Test.** None.
+**Test.** `TestAPipelinesFirstStepWaitsForAPeerInEachStage` is expected to fail.

@@ -23,3 +23,4 @@ Another kind, in which a member sent a part again (`averaging --noise` 5031, 508
 **What failed.** Nothing was built for these two.
 
 **Test.** None shows it now. Seed 5046 has taken another course since members and disks are counted apart, and passes. Its cause was not touched.
+Thirteen more of the seeds above were told again, and pass: all with `--ahead` but 5033. So did 351 fresh ones of `ties`, `hangs`, `idling --noise` and `training --noise`, all with `--ahead`.

@@ -107,7 +107,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` |
 | K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
 | K103 | partly fixed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
-| K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | no test |
+| K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | `TestANewLeaderDoesNotDealALostRepeatAgain` |
 | K105 | fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
 | K107 | fixed | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) |  |
@@ -136,4 +136,10 @@ The proofs and later finds that are not fixed.
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestAStragglerGainsNoTimeByAWrongForecast` |
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
-| [A pipeline's first step can abort while its peers are still joining](../bugs/a-first-plan-of-one-aborts-step-one.md) | no test |
+| [A pipeline's first step can abort while its peers are still joining](../bugs/a-first-plan-of-one-aborts-step-one.md) | `TestAPipelinesFirstStepWaitsForAPeerInEachStage` |
+| [A lagging stage that has lost all its members can keep a run from ending](../bugs/a-deserted-lagging-stage-never-ends.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
+| [A pipeline can pause for a joiner that it does not need](../bugs/a-pipeline-pauses-for-a-needless-joiner.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
+| [A step can stay undecided long after its hard end](../bugs/a-step-outlasts-its-hard-end-in-a-storm.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
+| [A slice can go to a key that may not own](../bugs/a-replaced-key-is-given-a-slice.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
+| [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
+| [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |

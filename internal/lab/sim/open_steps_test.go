@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestAPipelinesFirstStepWaitsForAPeerInEachStage(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-first-plan-of-one-aborts-step-one", "the stage had no peers that could train")
+	w := newScripted(Training, stormy, 1, &pb.Settings{Stages: 2, DeadlineMs: 4000, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560}})
+	w.stateBytes = int(w.layout.Bytes())
+	w.after(time.Second, w.openRound)
+	w.after(3*time.Second, func() {
+		for range 3 {
+			m := w.newMachine()
+			m.open, m.declared, m.habits = true, nil, habits{}
+			m.boot()
+		}
+	})
+	if broken := w.play(15 * time.Second); broken != nil {
+		t.Fatal(broken)
+	}
+	if r := w.ledger.receipt(1, 1); r == nil || r.Aborted != "" {
+		t.Errorf("step 1 did not commit: %s", r.GetAborted())
+	}
+}
+
+func TestStormsCostNoMoreTimeThanTheyMust(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		bug     string
+		seed    uint64
+		story   Story
+		symptom string
+	}{
+		{"a-deserted-lagging-stage-never-ends", 703002446, Archiving, "after its last round opened, the run has not ended"},
+		{"a-pipeline-pauses-for-a-needless-joiner", 706005533, Training.WithTarget().AsHeavy(), "for a joiner that it does not need"},
+		{"a-step-outlasts-its-hard-end-in-a-storm", 700005421, States.WithTarget().AsHeavy(), "step 3 of stage 0 is undecided after"},
+		{"a-replaced-key-is-given-a-slice", 714001083, States.WithTarget().AsHeavy().WithGuard(), "ex-forger must not own"},
+	} {
+		t.Run(c.bug, func(t *testing.T) {
+			t.Parallel()
+			testkit.KnownBug(t, c.bug, c.symptom)
+			if v := Run(c.seed, nil, c.story).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
+
+// wantNothingAvoidable fails for each drop or abort that the judge counts as avoidable, with its reason.
+func wantNothingAvoidable(t *testing.T, seed uint64) {
+	t.Helper()
+	var transcript strings.Builder
+	if v := Run(seed, &transcript, Averaging).Violation; v != nil {
+		t.Fatal(v)
+	}
+	var receipt string
+	for line := range strings.Lines(transcript.String()) {
+		if strings.Contains(line, "stores step") {
+			receipt = line
+		} else if strings.Contains(line, "was avoidable") {
+			t.Errorf("%s, in %s", strings.TrimSpace(line), strings.TrimSpace(receipt))
+		}
+	}
+}
+
+func TestADiskThatIsFullForAMomentAbortsNoStep(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-briefly-full-disk-aborts-a-step", "no member could keep the result")
+	wantNothingAvoidable(t, 880345)
+}
+
+func TestAFirstHandInBeforeTheDeadlineCounts(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "storms-drop-peers-avoidably", "no trainer has used it yet")
+	wantNothingAvoidable(t, 880024)
+	wantNothingAvoidable(t, 880437)
+}
+
+func TestASoundPeersUploadCountsInAStorm(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "storms-drop-peers-avoidably", "its upload did not finish within the deadline")
+	wantNothingAvoidable(t, 880390)
+}
