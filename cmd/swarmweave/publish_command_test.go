@@ -14,3 +14,10 @@ func TestEachWordOfACommandIsSearchedByItself(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatTheShellHasSplitIsRefused(t *testing.T) {
+	words := []string{"train", "--key", "-----BEGIN", "OPENSSH", "PRIVATE", "KEY-----", "b3BlbnNzaA"}
+	if _, _, err := (publishCommand{Folder: t.TempDir(), Command: words}).gather(t.Context()); !strings.Contains(fmt.Sprint(err), "a private key") {
+		t.Error(err)
+	}
+}

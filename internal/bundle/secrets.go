@@ -20,7 +20,7 @@ var secrets = map[string]*regexp.Regexp{
 	"a run's invite":         regexp.MustCompile(`invite1_[\w-]{40}`),
 	"a run's backup":         regexp.MustCompile(`(?s)\APK.*ledger\.db`),
 	"a peer's key":           regexp.MustCompile(`"seed": ?"[\w+/]{43}="`),
-	"a private key":          regexp.MustCompile(`----[- ]BEGIN [A-Z0-9 ]*PRIVATE KEY`),
+	"a private key":          regexp.MustCompile(`----[-\s]BEGIN\s[A-Z0-9\s]*PRIVATE\sKEY`),
 	"a private key of PuTTY": regexp.MustCompile(`PuTTY-User-Key-File-\d`),
 	"a private key of age":   regexp.MustCompile(`AGE-SECRET-KEY-1\w{58}`),
 	"a Hugging Face token":   regexp.MustCompile(`hf_([A-Za-z0-9]{34}|(oauth|jwt)_[A-Za-z0-9]{20})`),
