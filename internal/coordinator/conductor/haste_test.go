@@ -31,7 +31,7 @@ func (r *rush) decide(computing time.Duration) (*pb.Receipt, time.Duration) {
 			if !r.peers[0].idle {
 				r.forStep = 0
 			}
-			miss, r.forStep, r.doneAt = &pb.Miss{Step: r.forStep}, r.step, r.now.Add(computing)
+			miss, r.forStep, r.doneAt = &pb.Miss{Step: r.forStep, Weightless: r.peers[0].weightless}, r.step, r.now.Add(computing)
 		}
 		for i, p := range r.peers {
 			if i != hasty {
@@ -162,6 +162,18 @@ func TestOneStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) {
 		}
 		if commits == 0 {
 			t.Errorf("every step after step %d aborts", before+1)
+		}
+	}
+}
+
+func TestLateHandInsWithoutWeightRenewNoVote(t *testing.T) {
+	r := newRush(t)
+	for i, p := range r.peers {
+		p.weightless = i != hasty
+	}
+	for range 30 {
+		if receipt, _ := r.decide(scriptedDeadline * 3 / 2); receipt.Aborted != "" && receipt.Step > 10 { // founders vote for eight steps
+			t.Errorf("step %d aborts, as %s", receipt.Step, receipt.Aborted)
 		}
 	}
 }

@@ -143,8 +143,11 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 	if miss.GetStep() <= seat.missedStep || miss.Step >= s.step {
 		return
 	}
+	if !miss.Weightless { // a weight of 0 renews no vote, late or not
+		seat.lateIn = s.step
+	}
 	expected := seat.contributes()
-	if seat.missedStep, seat.lateIn, seat.weightless = miss.Step, s.step, miss.Weightless; seat.contributes() != expected {
+	if seat.missedStep, seat.weightless = miss.Step, miss.Weightless; seat.contributes() != expected {
 		s.reroute(now)
 	}
 	if !s.isPipelined() {
