@@ -295,7 +295,7 @@ func (j *judge) checkPreference(step uint64, f *pb.Checkpoint_File) {
 	}
 	saves := j.computationsOf(w.archive.id, f.Stage, step)
 	isUntouched := len(j.disturbances) == 0 && len(j.rotted) == 0 && w.archive.habits.slips == 0
-	hasRecovered := step > j.lastStormyRound+2*w.interval && (w.archive.habits.slips == 0 || newestStep(j.present(f.Stage)) > j.lastStormyRound) // an audit ends its doubt
+	hasRecovered := step > j.lastStormyRound+2*w.interval
 	hasKeptUp := len(saves) > 0 && w.archive.peer != nil && w.archive.peer.startedAt < saves[0].file.madeAt && saves[0].file.madeAt+w.deadline()/8 < w.now
 	if (isUntouched || hasRecovered) && hasKeptUp && j.isTrue(saves[0].model) {
 		j.violate(appointed, "step %d of stage %d is %v, though the archive computes", step, f.Stage, f.Basis)
