@@ -7,7 +7,7 @@ A model that had written none of these changes read them, up to `e114cf5e`. It f
 | What | How | Verdict |
 | --- | --- | --- |
 | `TestAHeavyNewcomerIsHeldAgainstItsLike` | It became a pipeline's. The old case fails: after three steps of -10 times a gradient, that peer is not even named. | **The old case is back, as a marked test.** |
-| `checkPreference`, for an archive that has slipped | It is excused until a checkpoint follows the storm. | **Not approved.** No seed is named that needs this, and eleven tests of stories with states pass without it. The others were not run, so it is still there. |
+| `checkPreference`, for an archive that has slipped | It is excused until a checkpoint follows the storm. | **Not approved.** No seed is named that needs this, and eleven tests of stories with states pass without it. It has since been taken out, and the whole package passes. |
 | `checkPreference`, for one that has restarted | A save of an earlier life no longer counts. | Narrow. Its seed, 77010, was not run again. |
 | The simulator's `isHaltHopeless` | The organiser calls off a halt that a lone newcomer or a disputed lone member holds. | **Approved as a known issue's remedy, and as no fix.** Seed 77000 fails without it. It goes by the stage's crew, and does not check that `status` gives that advice. |
 | `TestASlipFromTheFirstStepIsCaught` | It passed, and is now marked. | The guard catches less, to spare honest joiners. The bug is open. |

@@ -2,7 +2,7 @@
 
 **Open.** PROMISE
 
-**Found by** the simulator, once [its judge asked who is waited for](../380-who-is-waited-for.md).
+**Found by** the simulator, once [its judge asked who is waited for](../381-who-is-waited-for.md).
 
 **How it shows.** A member's uplink carries 50 to 100% of what the deadline needs, and its round has another fault too. It is still a member 2.5 s past the deadline, and may be until the last call. The average is right.
 

@@ -1,6 +1,6 @@
 # A trainer that named no stage had its values counted in another
 
-**Fixed.** WRONG
+**Fixed.** WRONG, but for [a move around the first step](a-first-move-goes-unnoticed.md)
 
 **Found by** a model reading [the project's records](a-go-trainer-cannot-name-its-stage.md) (K35).
 

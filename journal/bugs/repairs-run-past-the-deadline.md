@@ -18,4 +18,4 @@ The round takes the time instead, up to its hard end.
 **The rate.** In eight later runs with faults on real processes, 15 of 4,983 rounds (0.30%) ended over 2 s past the deadline, and none past the hard end. The release had 70 of 16,335 (0.43%).
 That shows no gain: the mix of faults differs, and the machine was so overloaded that the harness stalled in every run.
 
-**Tried.** To blame a late part on its sender by [its margin](../340-stragglers-and-repairs.md) alone, in place of `isPunctual` and `trickles`. That drops the sound sender in `TestAnOwnerThatTakesItsSendersInTurnCostsTheLastNothing`, as a slow owner uses up its senders' margins. [Witnesses](../380-who-is-waited-for.md) have since replaced both, and the simulator's `checkStragglers` tells such a round from [a wait for a straggler](a-straggler-passes-for-a-repair.md).
+**Tried.** To blame a late part on its sender by [its margin](../340-stragglers-and-repairs.md) alone, in place of `isPunctual` and `trickles`. That drops the sound sender in `TestAnOwnerThatTakesItsSendersInTurnCostsTheLastNothing`, as a slow owner uses up its senders' margins. [Witnesses](../381-who-is-waited-for.md) have since replaced both, and the simulator's `checkStragglers` tells such a round from [a wait for a straggler](a-straggler-passes-for-a-repair.md).

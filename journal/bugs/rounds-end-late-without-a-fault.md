@@ -8,7 +8,7 @@
 
 **What is fixed.** The audit's `spares` and `slow-joiners` had two causes, which a log of every flow showed.
 - Below 4.4 Mbit/s, connections take equal turns whatever their rates. So a member with two fetchers gave them two thirds of its uplink, not 15%. They now get only what the round's waiting flows leave (`TestFetchersOfADrippingUplinkGetWhatTheRoundLeaves`). A joiner fetches more slowly for it.
-- At the deadline, that member passed for punctual by the estimate of its link, and its sound owner lost its slices. [Blame now goes by the parts that have arrived](../380-who-is-waited-for.md) (`TestSendersThatAreJustTooSlowCostTheirOnlyOwnerNoSlices`).
+- At the deadline, that member passed for punctual by the estimate of its link, and its sound owner lost its slices. [Blame now goes by the parts that have arrived](../381-who-is-waited-for.md) (`TestSendersThatAreJustTooSlowCostTheirOnlyOwnerNoSlices`).
 
 **What is left.** Two senders that have served other owners, and then stall on the same one, cost it its slices. An owner whose disk has stalled gives the same reports, so either answer is wrong in one case. This one drops nobody.
 Rounds past the hard end on an overloaded machine were not traced.

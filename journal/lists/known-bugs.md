@@ -38,7 +38,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
 | K34 | fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) |  |
-| K35 | fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md) |  |
+| K35 | partly fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md); [Around a first step, they still can](../bugs/a-first-move-goes-unnoticed.md) | no test |
 | K36 | partly fixed | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
 | K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
 | K38 | fixed | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) |  |

@@ -6,6 +6,18 @@ Models that had not written the code made these checks, on real processes. *D* i
 
 | Promises | Commit | Check | Result |
 | --- | --- | --- | --- |
+| P53 | a6b0732b | Trials of two volunteers that disagree | **Broken** in two ways, of which [one is open](../bugs/a-disputes-survivor-is-exported.md) |
+| P71, P130 | 2dc75685 | Trials of old and damaged disks, and of missed audits | **Broken** in three ways, all since fixed |
+| P1 to P4, P7, P8, P18, P19, P22, P23, P35, P36, P38 | e8499618 | 17 storms in 13 modes, with 2,232 faults, 8,515 rounds and 8,029 averages recomputed | Held |
+| P10, P50, P52, P55, P63, P69, P83, P90, P129, P159 | e8499618 | Those storms: 28,590 states and 1,137 checkpoints, some of 135 MB | Held, P159 by the whole tensor's error only |
+| P5 | e8499618 | Those storms, on a loaded machine | **Broken:** 145 rounds passed the deadline, 43 by over 2 s |
+| P11, P27, P60 | e8499618 | Those storms' 396 polite stops, and a trial | **Broken** by a refused leaver and by a commit on one disk, both since fixed |
+| P41 to P43 | e8499618 | 1,015 pipeline steps of those storms | None was split, and 96 aborted. One **lacked microbatches**, which is since fixed. |
+| P56, P62, P71, P116, P134, P140 | e8499618 | Four storms of 8 to 11 minutes, with 6,245 commits, 9 restores, 17 rewinds and 573 damaged files; trials of editions and upgrades | Held |
+| P118, P131, P132 | e8499618 | Trials of rewinds, several archives and scheduled exports | **Broken** in six ways, all since fixed |
+| P55, P113, P130, P169 | e8499618 | Seven runs of the ready trainer through editions, rewinds, restores and mishaps | Held: 750 exports are within 1.2e-7 of one process |
+| P103 | e8499618 | 1,226 steps of DiLoCo and a global batch, under faults and upgrades | Held |
+| P104 | e8499618 | 160 runs with kills in mid-epoch, and trials of streams | 144 runs were exact. Six trials **broke** it, all since fixed. [Another is open](../bugs/dropout-reshuffles-a-resumed-stream.md). |
 | P108, P119 | 9f9dcf2a | The README's commands | Held |
 | P9, P116, P129, P132 | 8a6d32c0 | Five storms with 86 editions, and trials | Held in the storms. Five trials **broke** them, all since fixed. |
 | P11, P118, P130 | 89cd3624 | Trials of lagging stages, archives and exports | **Broken** in four ways, all since fixed |
