@@ -236,3 +236,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Stricter judges, and 25,536 fresh seeds](370-stricter-judges.md)
 - [A differential test of the clients](375-a-differential-test.md)
 - [Second readings of the tests that changed after `c5232455`](376-second-readings.md)
+- [A key is held against itself](377-a-key-is-held-against-itself.md)
+- [Tracing the failing seeds with states](380-evidence-at-a-runs-end.md)
+- [380. Who is waited for](381-who-is-waited-for.md)
+- [Readings of the tests that changed after `e8499618`](399-third-readings.md)

@@ -26,14 +26,10 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A lone coordinator cannot tell that its log has lost its end](a-lone-log-loses-its-end.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
-- [A trainer that names no stage has its values counted in another](a-trainer-that-names-no-stage-is-believed.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
-- [An export's running statistics are one machine's](an-exports-statistics-are-one-machines.md)
-- [An honest joiner with very different data can be suspended](an-honest-joiner-can-be-suspended.md)
 - [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
 - [A loss can use a weight of no stage unseen](an-unwatched-loss-uses-a-foreign-weight.md)
 - [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
-- [bfloat16 replicas with unlike kernels agree for only 16 steps](bfloat16-replicas-part.md)
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
 - [With overlap, lone members' checkpoints abort every fourth step](lone-members-checkpoints-abort-steps-with-overlap.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
@@ -44,16 +40,24 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Volunteers with another loss train along unnoticed](other-code-trains-along.md)
 - [Rounds end late beside slow joiners, and on an overloaded machine](rounds-end-late-without-a-fault.md)
 - [Two trainers that end unannounced, and then differ, leave no last checkpoint](unsaid-ends-leave-no-last-checkpoint.md)
-- [A link that was slow is paced as slow for the rest of a pipeline's step](a-link-that-was-slow-stays-slow.md)
-- [An upgraded archive's old `model-files` reach other editions' exports](an-upgraded-archives-old-files-reach-exports.md)
 - [Some of the simulator's seeds with editions still fail](seeds-with-editions-that-still-fail.md)
-- [Peers that died in earlier steps still vote](the-long-dead-still-vote.md)
-- [A second late archive exports steps that no archive has audited](a-second-late-archive-exports-unaudited-steps.md)
-- [An upgraded run takes an edition that adds a key to the model's configuration](an-upgraded-run-takes-an-added-key.md)
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
-- [DiLoCo's steps that were computed in a pause keep the old factor](local-steps-in-a-pause-keep-the-old-factor.md)
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
-- [A late save passes for a lone member's second computation](a-late-save-passes-for-a-second-computation.md)
+- [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
+- [A lagging stage that has lost all its members can keep a run from ending](a-deserted-lagging-stage-never-ends.md)
+- [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)
+- [Around a run's first step, values that name no stage can count in another](a-first-move-goes-unnoticed.md)
+- [A pipeline's first step can abort while its peers are still joining](a-first-plan-of-one-aborts-step-one.md)
+- [A pipeline can pause for a joiner that it does not need](a-pipeline-pauses-for-a-needless-joiner.md)
+- [A slice can go to a key that may not own](a-replaced-key-is-given-a-slice.md)
+- [A step can stay undecided long after its hard end](a-step-outlasts-its-hard-end-in-a-storm.md)
+- [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
+- [In a stage of two, an absurd gradient commits beside a NaN](an-absurd-one-of-two-commits.md)
+- [An honest member whose data changes at once can be suspended](an-honest-leap-can-be-suspended.md)
+- [Dropout on a CPU reshuffles a resumed stream's shard](dropout-reshuffles-a-resumed-stream.md)
+- [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
+- [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](three-trust-a-young-disk.md)
+- [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
 
 ## Assumed, as no fix is possible
 
@@ -195,6 +199,11 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A restart set aside a checkpoint that was older than the receipts](a-restart-sets-an-aged-checkpoint-aside.md)
 - [An archive that returned had everybody delete the step before an edition](a-returning-archive-deletes-the-step-before-an-edition.md)
 - [A leaver trusted copies that its heirs had not read back](an-heirs-copy-is-not-read-back.md)
+- [A copied folder ended the wait of three stale coordinators](a-copy-ends-the-stale-wait.md)
+- [A leaver took the only copy of the checkpoint on which an edition began](a-leaver-takes-an-editions-checkpoint.md)
+- [A peer whose trainer was refused left at once, with steps that the archive lacked](a-refused-leaver-takes-the-last-steps.md)
+- [A tie deleted a save just as its bytes became the checkpoint](a-tie-deletes-a-checkpoints-copy.md)
+- [`--up-to-date` counted a damaged ledger, and receipts were lost](up-to-date-counts-a-damaged-disk.md)
 
 ## Fixed: wrong answers
 
@@ -450,6 +459,29 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The organiser's factor does not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
 - [The schedule published a model that stopped short of an ended run's last step](the-schedule-stops-short-of-the-last-step.md)
 - [Lightning resumed an epoch with the last one's order or loader](a-resumed-epoch-has-the-last-ones-data.md)
+- [At a run's end, one key could dispute every sound save in turn, and write the last checkpoint](a-forger-outlasts-the-leavers.md)
+- [A halt settled a state that another member had disputed](a-halt-settles-a-disputed-state.md)
+- [A late save passed for a lone member's second computation](a-late-save-passes-for-a-second-computation.md)
+- [One key was believed alone, though a member that had been moved had saved the step](a-moved-members-save-was-ignored.md)
+- [A step's samples were trained twice after a restart between its upload and its commit](a-restarted-peer-forgets-its-streams-hand-in.md)
+- [A restart gave a shuffled stream another order](a-resume-reshuffles-a-seeded-stream.md)
+- [With overlap and a hook, a saved state could have the guess in it](a-save-has-a-guess-in-it.md)
+- [One start without its script pardoned the audit that an archive had missed](a-start-without-the-script-pardons-a-missed-audit.md)
+- [Lightning repeated a stream that reads on through short epochs](a-stream-that-reads-on-is-repeated.md)
+- [A trainer that named no stage had its values counted in another](a-trainer-that-names-no-stage-is-believed.md)
+- [Others' weights of 0 let a quick key, or an absurd gradient, commit alone](a-weight-of-zero-frees-a-quick-key.md)
+- [An attacker widens the limits that it is held to](an-attacker-widens-the-guards-limits.md)
+- [An export's running statistics were one machine's](an-exports-statistics-are-one-machines.md)
+- [An honest joiner with very different data can be suspended](an-honest-joiner-can-be-suspended.md)
+- [A step of the old code committed after an edition had begun](an-old-step-commits-after-an-edition-began.md)
+- [The only holder of a result commits a wrong digest](an-only-holders-wrong-digest-commits.md)
+- [An upgraded archive's old `model-files` reach other editions' exports](an-upgraded-archives-old-files-reach-exports.md)
+- [An upgraded run took an edition that added a key to the model's configuration](an-upgraded-run-takes-an-added-key.md)
+- [Lightning skipped the start of a new dataset](new-data-resumes-at-the-old-datas-place.md)
+- [Under a padding-free collator, another batch size repeated most of a stream](padding-free-stream-repeats.md)
+- [Steps in which one peer has all the microbatches make its slip usual](steps-alone-make-a-slip-usual.md)
+- [`--trust-step` for one missed audit covered a later one](trust-step-covers-a-later-gap.md)
+- [An upgrade reordered a pipeline's later data](upgrade-reorders-a-pipelines-data.md)
 
 ## Fixed: security
 
@@ -518,6 +550,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [`publish` missed the `info/exclude` of a worktree or an inner clone](publish-skips-a-worktrees-exclude-file.md)
 - [`publish` sent what git's global ignore file names](publish-skips-the-global-ignore-file.md)
 - [A URL's password with an unusual character was published](url-passwords-are-still-published.md)
+- [`publish` let out a private key that the shell had split into words](publish-misses-a-split-key.md)
 
 ## Fixed: crashes
 
@@ -691,6 +724,15 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A machine's two trainers refused each other for ever](two-trainers-refuse-each-other-for-ever.md)
 - [A lone member's death near a change stalls a pipeline](a-death-in-a-halt-stalls-the-run.md)
 - [A restore reopens a poll, in which accepted trainers never vote](a-restore-reopens-a-poll-for-ever.md)
+- [A halt waited for good for a checkpoint that nobody was asked for, or that nobody could better](a-halt-waits-for-what-cannot-come.md)
+- [A link that was slow is paced as slow for the rest of a pipeline's step](a-link-that-was-slow-stays-slow.md)
+- [A rewind to a deleted checkpoint of an earlier edition stranded a healthy run](a-rewind-strands-in-an-old-edition.md)
+- [An archive that caught up across an old change of edition started over for ever](an-archive-circles-at-an-old-edition.md)
+- [An archive could not fetch from another once the volunteers had left](archives-do-not-copy-from-each-other.md)
+- [bfloat16 replicas with unlike kernels agreed for only 16 steps](bfloat16-replicas-part.md)
+- [Owed results filled a tight `--disk-mb`](owed-results-fill-disk-mb.md)
+- [Slow peers that never had a weight kept their votes, and every step aborted](slow-listeners-abort-every-step.md)
+- [`--up-to-date` did nothing](up-to-date-does-nothing.md)
 
 ## Fixed: other promises
 
@@ -856,6 +898,21 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The doctor ignored the speed limits and `bind`](the-doctor-ignores-the-limits.md)
 - [A lagging stage whose trainers are at work skips its steps](working-trainers-pass-for-idle.md)
 - [A rewind just after a publish hangs, and blames the coordinator](a-rewind-amid-a-halt-blames-the-coordinator.md)
+- [A volunteer whose cap had no room for a step kept its seat](a-cap-without-room-for-a-step-keeps-its-seat.md)
+- [A download's buffer outran a speed limit of over 4 Mbit/s](a-downloads-buffer-outruns-the-speed-limit.md)
+- [A false weight raised no alarm where most members had one neighbour](a-false-weight-hides-behind-single-neighbours.md)
+- [After a rewind to step 0, a given-up export was still published](a-given-up-export-is-published.md)
+- [A new leader skipped the microbatches whose deals were lost with the last](a-new-leader-skips-microbatches.md)
+- [A refused input passed for haste, and a woken peer for a missing voter](a-refused-input-passes-for-haste.md)
+- [After a restore, a person's later machines were nobody's](a-restore-forgets-whose-machine.md)
+- [A second late archive exports steps that no archive has audited](a-second-late-archive-exports-unaudited-steps.md)
+- [A step of four members committed on one disk as a paused member woke](a-waking-member-lets-one-disk-commit.md)
+- [One slip of an archive that was catching up paused the run, and held its exports back for good](an-archives-one-slip-pauses-the-run.md)
+- [`export` timed out with many stages on a slow link](export-times-out-with-many-stages.md)
+- [DiLoCo's steps that were computed in a pause kept the old factor](local-steps-in-a-pause-keep-the-old-factor.md)
+- [The schedule stopped exporting once stages were apart](schedule-stops-when-stages-are-apart.md)
+- [Peers that died in earlier steps still vote](the-long-dead-still-vote.md)
+- [Two of the simulator's ends lacked their checkpoint by its own fault](the-simulators-trainer-dropped-a-save.md)
 
 ## Fixed: tests and scripts
 
@@ -882,6 +939,9 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A planted break of the sketches' check is not caught](a-planted-sketch-is-not-caught.md)
 - [A result's name was read while it moved to the disk](a-results-name-is-read-as-it-moves.md)
 - [A test's lying owner sometimes owned nothing](a-lying-owner-owns-nothing.md)
+- [The crowd's test took a timeout for an enrolment](a-crowds-test-takes-a-timeout-for-an-enrolment.md)
+- [On a busy machine, peers behind routers failed to meet](a-shared-port-spoils-a-meeting.md)
+- [After slow steps, `status` took 16 steps' time to offer `rollback --accept`](slow-steps-put-off-the-offer-to-accept.md)
 
 ## Refuted, or with no possible fix
 
