@@ -942,6 +942,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The crowd's test took a timeout for an enrolment](a-crowds-test-takes-a-timeout-for-an-enrolment.md)
 - [On a busy machine, peers behind routers failed to meet](a-shared-port-spoils-a-meeting.md)
 - [After slow steps, `status` took 16 steps' time to offer `rollback --accept`](slow-steps-put-off-the-offer-to-accept.md)
+- [A test of accumulation depended on the tests before it](accelerates-state-outlives-a-test.md)
 
 ## Refuted, or with no possible fix
 

@@ -168,6 +168,7 @@ def test_coarse_bits_neither_lose_nor_invent_a_use(swarm_of, together):
 def test_accelerate_accumulates_before_it_steps(swarm_of):
     import accelerate
 
+    accelerate.state.GradientState._reset_state()  # it is the process's, and may hold a loader of an earlier test
     _, ada = swarm_of(None, "ada")
 
     def run(wrapper):
