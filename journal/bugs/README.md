@@ -58,6 +58,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](three-trust-a-young-disk.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
+- [After the others' weights of 0 in step 1, a quick key commits alone](weightless-founders-free-a-quick-key.md)
 
 ## Assumed, as no fix is possible
 

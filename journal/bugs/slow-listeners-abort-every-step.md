@@ -10,4 +10,4 @@
 
 **Test.** `TestLateHandInsWithoutWeightRenewNoVote`.
 
-**Cost.** Founders vote for a run's first eight steps, so such a run can still lose those.
+**Cost.** Founders that miss step 1 vote for eight steps, so such a run can still lose those.

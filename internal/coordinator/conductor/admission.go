@@ -16,7 +16,7 @@ func (s *stage) admission() admission.Stage {
 		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
 			LateIn: seat.lateIn, IsNoNewcomer: (seat.missedStep == 1 && seat.absent) || (seat.abstained && !seat.weightless),
-			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer(), IsSilent: isSilent,
+			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer() && seat.contributes(), IsSilent: isSilent,
 		}
 	})
 	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.Pipeline(s.settings, s.plan).GetMicrobatches()

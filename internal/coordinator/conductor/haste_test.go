@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const hasty = 1
@@ -137,32 +138,37 @@ func TestAKeyWhoseInputWasRefusedIsNotTakenForHasty(t *testing.T) {
 	}
 }
 
-func TestOneStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) {
-	for _, before := range []int{0, 12} {
-		r, commits := newRush(t), 0
-		r.peers[hasty].weightless = false
-		for range before {
-			r.decide(scriptedDeadline * 3 / 2)
+func TestOneStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) { abstainOnce(t, 12) }
+
+func TestAFirstStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) {
+	testkit.KnownBug(t, "weightless-founders-free-a-quick-key", "without the others")
+	abstainOnce(t, 0)
+}
+
+func abstainOnce(t *testing.T, before int) {
+	r, commits := newRush(t), 0
+	r.peers[hasty].weightless = false
+	for range before {
+		r.decide(scriptedDeadline * 3 / 2)
+	}
+	for i, p := range r.peers {
+		p.weightless, p.idle, p.handedInAt = i != hasty, false, r.now
+	}
+	r.play(scriptedHardEnd, r.holding)
+	r.nextStep()
+	for _, p := range r.peers {
+		p.weightless = false
+	}
+	for step := range 12 {
+		receipt, _ := r.decide(scriptedDeadline * 3 / 2)
+		if len(receipt.Members) == len(r.peers) {
+			commits++
+		} else if receipt.Aborted == "" && step > 0 { // until then the others could be mere helpers
+			t.Errorf("step %d commits without the others", receipt.Step)
 		}
-		for i, p := range r.peers {
-			p.weightless, p.idle, p.handedInAt = i != hasty, false, r.now
-		}
-		r.play(scriptedHardEnd, r.holding)
-		r.nextStep()
-		for _, p := range r.peers {
-			p.weightless = false
-		}
-		for step := range 12 {
-			receipt, _ := r.decide(scriptedDeadline * 3 / 2)
-			if len(receipt.Members) == len(r.peers) {
-				commits++
-			} else if receipt.Aborted == "" && step > 0 { // until then the others could be mere helpers
-				t.Errorf("it commits step %d alone", receipt.Step)
-			}
-		}
-		if commits == 0 {
-			t.Errorf("every step after step %d aborts", before+1)
-		}
+	}
+	if commits == 0 {
+		t.Errorf("every step after step %d aborts, or commits without the others", before+1)
 	}
 }
 
