@@ -65,8 +65,8 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
 		if err == nil {
-			if err = serve(ctx, l, config, clock); errors.Is(err, ledger.ErrDamaged) {
-				err = nil // opening it again replaces the copy
+			if err = serveEachEra(ctx, l, config, clock); errors.Is(err, ledger.ErrDamaged) || isClosed(l.Done()) {
+				err = nil // opening it again mends that
 			}
 			l.Close()
 			config.Force, config.UpToDate = false, false
@@ -87,8 +87,21 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 	return nil
 }
 
+// serveEachEra starts afresh with each era, so that a coordinator which has run on calls the roll with those that have not.
+func serveEachEra(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock func() time.Time) error {
+	for {
+		during, era := l.EnterEra(ctx)
+		err := serve(during, l, era.Number, config, clock)
+		if era.End(nil); !errors.Is(context.Cause(during), ledger.ErrEraOver) {
+			return err
+		}
+		config.Log.Info("calling the roll", "why", ledger.ErrEraOver)
+		config.Force, config.UpToDate = false, false
+	}
+}
+
 // serve answers peers and the organiser until ctx ends or the ledger stops.
-func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock func() time.Time) error {
+func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Config, clock func() time.Time) error {
 	credentials, err := l.Authority().NewCoordinator()
 	if err != nil {
 		return err
@@ -120,7 +133,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	if err := c.openMemo(ctx, config.MemoryDir); err != nil {
 		return err
 	}
-	if err := c.openRollCall(ctx, config); err != nil {
+	if err := c.openRollCall(ctx, era, config); err != nil {
 		return err
 	}
 	w := &watcher{Coordinator: c}

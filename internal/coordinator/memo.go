@@ -17,22 +17,22 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// The peers that have seen what an old disk lacks may all be away. So a lone coordinator is a witness too: it keeps its
+// The peers that have seen what an old disk lacks may all be away. So each coordinator is a witness too: it keeps its
 // newest testimonies in the machine's memory, which outlives the process and does not go back with the disk.
 
 // A memo is that file. If it is missing or behind, only the peers can tell.
 type memo struct {
 	path string // empty if none is kept
 	log  *slog.Logger
-	// hasConducted says that an earlier start has, since the machine booted. Only then does the memo prove the disk.
-	hasConducted bool
+	// isWhole says that it has been kept since beginMemo. Only then does it prove anything of the ledger.
+	isWhole bool
 
 	mu        sync.Mutex
 	kept      pb.Dossier
 	hasWarned bool
 }
 
-// MemoPath is where the lone coordinator of a run at an address keeps its memo.
+// MemoPath is where the coordinator of a run at an address keeps its memo.
 func MemoPath(dir string, authority *identity.Authority, address string) string {
 	const nameBytes = 16
 	return filepath.Join(dir, "swarmweave-"+hex.EncodeToString(authority.Seal([]byte("\x00memo" + address))[:nameBytes]))
@@ -40,7 +40,7 @@ func MemoPath(dir string, authority *identity.Authority, address string) string 
 
 // openMemo has the ledger answer to what this machine has confirmed. It must do so before anything is decided.
 func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
-	if dir == "" || c.ledger.Voters() > 1 {
+	if dir == "" {
 		return nil
 	}
 	m := &c.memo
@@ -49,12 +49,15 @@ func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
 	for _, t := range sealed {
 		m.take(t)
 	}
-	m.hasConducted = m.kept.Plan != nil
-	if err := c.answerTo(ctx, sealed); !errors.Is(err, errOldLedger) {
+	m.isWhole = m.kept.Plan != nil
+	if err := c.insist(ctx, func() error { return c.answerTo(ctx, sealed) }); !errors.Is(err, errOldLedger) {
 		return err
 	}
 	return nil
 }
+
+// beginMemo makes it whole. It is for when the ledger lacks nothing that this coordinator has told a peer.
+func (c *Coordinator) beginMemo() { c.testify(&pb.Testimony{}) }
 
 // recall returns the testimonies in the memo.
 func (c *Coordinator) recall(dir string) []*pb.Testimony {
@@ -128,13 +131,13 @@ func (m *memo) take(t *pb.Testimony) bool {
 		place = &m.kept.Steps[i]
 	} else if t.Dealt > 0 {
 		place = &m.kept.Deal
-	} else if t.Plan == 0 && t.Revoked == 0 {
+	} else if t.Term != 0 && t.Plan == 0 && t.Revoked == 0 {
 		return false // it names only a term
 	}
 	rank := func(t *pb.Testimony) []uint64 {
 		return []uint64{t.GetEpoch(), t.GetMark().GetStep(), t.GetDealt(), t.GetPlan(), t.GetRevoked()}
 	}
-	isNewer := slices.Compare(rank(t), rank(*place)) > 0
+	isNewer := *place == nil || slices.Compare(rank(t), rank(*place)) > 0
 	if isNewer {
 		*place = t
 	}

@@ -20,9 +20,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A lone coordinator has no other log to compare with its own, and several may all have been put back. So unless one
-// conducts already, a coordinator that starts calls the roll: it checks the peers' testimonies, and meanwhile decides
-// and answers nothing.
+// An era begins from disks, which may all have been put back. So unless one conducts already, each coordinator calls the
+// roll in each era: it checks the peers' testimonies, and meanwhile decides and answers nothing. It takes evidence to
+// end that: the memory of every coordinator's machine, over half of each stage's voters, or the organiser's word.
 
 const (
 	// A peer that runs dials a closed port three times a second. The ledger may be too old to know of it.
@@ -37,7 +37,7 @@ type roll struct {
 	absent map[identity.ID]bool // of the ledger's newest plan
 	// A ledger that is a copy may well be old, so it waits for them all, however long they take.
 	isCopy bool
-	// One that cannot prove its disk may be an image, or have been left behind. It waits for over half of each stage's voters.
+	// One that memory does not prove may be an image, or have been left behind. It waits for over half of each stage's voters.
 	isUnproved bool
 	voters     [][]identity.ID
 	// The organiser's word stands in for those who do not come.
@@ -103,6 +103,7 @@ type rollCall struct {
 	relieved atomic.Bool
 	// lastEpoch is the ledger's, or endless if it has other coordinators, which may claim more.
 	lastEpoch uint64
+	era       uint64
 
 	mu       sync.Mutex
 	roll     roll
@@ -118,12 +119,48 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
+// speaksFor names the coordinators whose testimonies, as this one knows at its start, are all in the ledger or given up.
+func (c *Coordinator) speaksFor(config ledger.Config, lastEpoch uint64) []string {
+	isJustRestored := lastEpoch == c.credence.record.Load().GetPardonedBelow()
+	switch {
+	case wordOf(config) != "":
+		return c.ledger.Coordinators()
+	case (c.memo.isWhole || isJustRestored) && !c.ledger.IsStale(): // Otherwise another machine may have had its address.
+		c.beginMemo()
+		return []string{c.ledger.Address()}
+	}
+	return nil
+}
+
+// insist repeats a write that a change of leader has left in doubt.
+func (c *Coordinator) insist(ctx context.Context, write func() error) error {
+	for ; ; time.Sleep(claimAgainAfter) {
+		if err := write(); !errors.Is(err, records.ErrUnknown) || ctx.Err() != nil || isClosed(c.ledger.Done()) {
+			return err
+		}
+	}
+}
+
+func (c *Coordinator) isBorneOutByAll() bool {
+	record := c.credence.record.Load()
+	return record.GetEra() == c.rollCall.era &&
+		!slices.ContainsFunc(c.ledger.Coordinators(), func(address string) bool { return !slices.Contains(record.GetBorneOutBy(), address) })
+}
+
 // openRollCall ends it at once if the organiser has given up whatever the ledger lacks.
-func (c *Coordinator) openRollCall(ctx context.Context, config ledger.Config) error {
+func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledger.Config) error {
+	lastEpoch, err := c.ledger.LastEpoch(ctx)
+	if err != nil {
+		return err
+	}
 	r := &c.rollCall
+	r.era = era
+	if err := c.insist(ctx, func() error { return c.ledger.BearOut(ctx, era, c.speaksFor(config, lastEpoch)...) }); err != nil {
+		return err
+	}
 	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
 	if config.Force {
-		c.ledger.Adopt()
+		c.adoptLedger()
 		close(r.over)
 		close(r.overdue)
 		return nil
@@ -134,12 +171,8 @@ func (c *Coordinator) openRollCall(ctx context.Context, config ledger.Config) er
 	}
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
 	r.roll.isCopy, r.roll.isVouchedFor, r.lastEpoch = c.ledger.IsCopy(), config.UpToDate, math.MaxUint64
-	if r.roll.isUnproved = c.ledger.IsStale(); c.ledger.Voters() == 1 {
-		if r.lastEpoch, err = c.ledger.LastEpoch(ctx); err != nil {
-			return err
-		}
-		isJustRestored := r.lastEpoch == c.credence.record.Load().GetPardonedBelow()
-		r.roll.isUnproved = r.roll.isUnproved || !c.memo.hasConducted && !isJustRestored
+	if c.ledger.Voters() == 1 {
+		r.lastEpoch = lastEpoch
 	}
 	planned := map[int][]identity.ID{}
 	for id, stage := range plan.StagesByPeer() {
@@ -163,7 +196,9 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 	hasSaidWhy := false
 	for r := &c.rollCall; !isClosed(r.over) && ctx.Err() == nil; {
 		time.Sleep(surveyEvery)
+		isUnproved := !c.isBorneOutByAll()
 		r.mu.Lock()
+		r.roll.isUnproved = isUnproved
 		over, overdue := r.roll.look(surveyEvery)
 		absent := len(r.roll.absent)
 		r.hasEnded = over
@@ -172,7 +207,7 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
 		}
 		if over = over || r.relieved.Load(); over && !c.ledgerIsOld() {
-			c.ledger.Adopt()
+			c.adoptLedger()
 		}
 		if over = over || c.ledgerIsOld(); over {
 			close(r.over)
@@ -187,6 +222,12 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 	}
 }
 
+// adoptLedger notes on the disk and in memory that the ledger lacks nothing.
+func (c *Coordinator) adoptLedger() {
+	c.ledger.Adopt()
+	c.beginMemo()
+}
+
 // whyWaiting is what to tell the organiser while peers are overdue that the ledger cannot do without, or empty.
 func (r *rollCall) whyWaiting() string {
 	r.mu.Lock()
@@ -194,7 +235,7 @@ func (r *rollCall) whyWaiting() string {
 	if !isClosed(r.overdue) || isClosed(r.over) || r.roll.isVouchedFor || (!r.roll.isCopy && !r.roll.lacksWitnesses()) {
 		return ""
 	}
-	what, whom := "The ledger has been off for over a minute, or its machine has restarted", "over half of each stage's trainers among"
+	what, whom := "A coordinator has been off for over a minute, or its machine has restarted", "over half of each stage's trainers among"
 	if r.roll.isCopy {
 		what, whom = "The ledger's files are a copy, or were left behind by one", "all of"
 	}

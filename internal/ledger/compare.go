@@ -58,9 +58,6 @@ func electing(reports []report) bool {
 	return len(running) > 0 && len(running) > len(running[0].Voters)/2
 }
 
-// termLeap allows for ballots that only a silent member, and a disk that has forgotten them, ever heard of.
-const termLeap = 100
-
 // A resumption says how a member may start when nobody leads.
 type resumption struct {
 	// member is the identity under which the others count its vote.
@@ -93,7 +90,7 @@ func compareLogs(own report, others []report, given word) (resumption, error) {
 	reports := map[string]report{}
 	for _, r := range append([]report{own}, others...) {
 		reports[r.Address] = r
-		start.electionTerm = max(start.electionTerm, r.ElectionTerm+termLeap)
+		start.electionTerm = max(start.electionTerm, firstTermOfNextEra(r.ElectionTerm))
 		// A lone founder confirms nothing, but each of its starts makes its log end later.
 		if r.outgrew(start.best) || (r.End.compare(start.best.End) > 0 && !start.best.outgrew(r)) {
 			start.best = r

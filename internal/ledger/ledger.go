@@ -37,7 +37,7 @@ type Config struct {
 	Force bool
 	// UpToDate trusts them too, but gives up nothing that a peer can show.
 	UpToDate bool
-	// MemoryDir is where a lone coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
+	// MemoryDir is where a coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
 	MemoryDir string
 	// RelayRate is the most that the coordinator passes on between peers, in bytes a second.
 	RelayRate float64
@@ -59,6 +59,7 @@ type Ledger struct {
 	background sync.WaitGroup
 	resigning  atomic.Bool
 	stale      atomic.Bool
+	era        atomic.Pointer[Era]
 
 	mu     sync.Mutex
 	leader string

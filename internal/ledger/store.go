@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ func (s store) Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwi
 		for err = rpctypes.ErrTimeout; errors.Is(err, rpctypes.ErrTimeout) && ctx.Err() == nil; {
 			response, err = s.client.Txn(ctx).Then(transaction.Sealed()...).Commit()
 		}
-		return err
+		return cmp.Or(s.checkEra(), err)
 	})
 	if err != nil {
 		return records.Outcome{}, fmt.Errorf("%w (%w): check that most of them are up and reach each other", records.ErrUnknown, err)

@@ -2024,7 +2024,10 @@ type Credence struct {
 	// A step of this epoch or a later one may have been decided twice. It is 0 if nothing was ever pardoned.
 	DoubtfulFrom uint64 `protobuf:"varint,3,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
 	// The newest plan at the last pardon. Later numbers are given out again, as are those of editions.
-	PardonedPlan  uint64 `protobuf:"varint,4,opt,name=pardoned_plan,json=pardonedPlan,proto3" json:"pardoned_plan,omitempty"`
+	PardonedPlan uint64 `protobuf:"varint,4,opt,name=pardoned_plan,json=pardonedPlan,proto3" json:"pardoned_plan,omitempty"`
+	// In this era, the ledger is known to have all that the coordinators at these addresses ever told a peer.
+	Era           uint64   `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	BorneOutBy    []string `protobuf:"bytes,6,rep,name=borne_out_by,json=borneOutBy,proto3" json:"borne_out_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2085,6 +2088,20 @@ func (x *Credence) GetPardonedPlan() uint64 {
 		return x.PardonedPlan
 	}
 	return 0
+}
+
+func (x *Credence) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Credence) GetBorneOutBy() []string {
+	if x != nil {
+		return x.BorneOutBy
+	}
+	return nil
 }
 
 type Plan_Group struct {
@@ -2762,12 +2779,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
 	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12+\n" +
 	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\x12,\n" +
-	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\"\xab\x01\n" +
+	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\"\xdf\x01\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
 	"\rdoubtful_from\x18\x03 \x01(\x04R\fdoubtfulFrom\x12#\n" +
-	"\rpardoned_plan\x18\x04 \x01(\x04R\fpardonedPlanB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\rpardoned_plan\x18\x04 \x01(\x04R\fpardonedPlan\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\x04R\x03era\x12 \n" +
+	"\fborne_out_by\x18\x06 \x03(\tR\n" +
+	"borneOutByB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once

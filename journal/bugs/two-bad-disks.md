@@ -12,8 +12,8 @@
 **No fix is possible** for the rest, as long as three coordinators are to survive the loss of one. A receipt must then be confirmed on two disks. If both go back, it is on no coordinator's disk, and all three are exactly as in a run
 in which it was never written. Peers that saw the step can show the loss, but not undo it.
 
-That proves only that the receipts go, and not that their steps must be decided again. So three that have all been off for over a minute wait for over half of each stage's voters, as a lone one does
-(`TestThreeCoordinatorsThatHaveAllBeenOffForLongWaitForMostOfEachStage`). The cost is that a sound run needs `--up-to-date` on each, if half of a stage leaves during such an outage. [The rest is open](three-trust-a-young-disk.md).
+That proves only that the receipts go, and not that their steps must be decided again. So three [need the same evidence as a lone one](../420-a-roll-call-for-each-era.md) before they decide anything.
+Without a reboot, the machine that led notices the loss with no witness. After one, a step is decided again only if over half of its stage's voters are back and saw nothing.
 
 **With no leader, [all three must be back](two-of-three-wait-after-a-restart.md).** Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
 together with the third. `TestAForcedOldDiskLosesNoReceipt` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.

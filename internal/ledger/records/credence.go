@@ -3,9 +3,11 @@ package records
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -41,6 +43,21 @@ func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony) error {
 			return kept
 		}
 		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), PardonedPlan: kept.GetPardonedPlan(), DoubtfulFrom: kept.GetDoubtfulFrom(), Lacks: lacks}
+	})
+	return err
+}
+
+// BearOut records that, in an era, the ledger has all that some coordinators ever told a peer.
+func (b *Book) BearOut(ctx context.Context, era uint64, addresses ...string) error {
+	_, err := update(ctx, b, credenceKey, func(kept *pb.Credence) *pb.Credence {
+		changed := proto.CloneOf(cmp.Or(kept, &pb.Credence{}))
+		if changed.Era != era {
+			changed.Era, changed.BorneOutBy = era, nil
+		}
+		changed.BorneOutBy = append(changed.BorneOutBy, addresses...)
+		slices.Sort(changed.BorneOutBy)
+		changed.BorneOutBy = slices.Compact(changed.BorneOutBy)
+		return changed
 	})
 	return err
 }

@@ -444,10 +444,10 @@ func secondOutcome(t *testing.T, coordinators, known int, images bool) (s *swarm
 	s.founder.MemoryDir = t.TempDir()
 	right := []ledger.Config{s.founder}
 	for i := 1; i < coordinators; i++ {
-		right = append(right, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), Log: s.log})
+		right = append(right, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), MemoryDir: t.TempDir(), Log: s.log})
 	}
 	stop := s.coordinateAll(right)
-	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") == coordinators })
+	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") >= coordinators })
 	all := s.add(known)
 	s.settle()
 	s.wantAverage(s.handInAll(1, all)...)
@@ -474,7 +474,7 @@ func secondOutcome(t *testing.T, coordinators, known int, images bool) (s *swarm
 	witness.stop()
 	serving := s.countLines("msg=serving")
 	s.coordinateAll(old)
-	testkit.Eventually(t, "all serving again", func() bool { return s.countLines("msg=serving") == serving+coordinators })
+	testkit.Eventually(t, "all serving again", func() bool { return s.countLines("msg=serving") >= serving+coordinators })
 	s.start(unaware)
 	testkit.Eventually(s, "its socket", func() bool { _, err := unaware.Status(s.ctx); return err == nil })
 	again = &handIn{answered: make(chan struct{})}
@@ -644,18 +644,73 @@ func TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer(t *testing.T) {
 	})
 }
 
-// Two of them may be images, and the third may have been down while those decided more.
-func TestThreeCoordinatorsThatHaveAllBeenOffForLongWaitForMostOfEachStage(t *testing.T) {
-	s := newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = 3 })
-	three := []ledger.Config{s.founder}
+// threeAfterAStep has three coordinators, each with its machine's memory, and two peers that have taken step 1.
+func threeAfterAStep(t *testing.T) (s *swarm, three []ledger.Config, stopTwo, stopThird func()) {
+	s = newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = 3 })
+	s.founder.MemoryDir = t.TempDir()
+	three = []ledger.Config{s.founder}
 	for i := range 2 {
-		three = append(three, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), Log: s.log})
+		three = append(three, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), MemoryDir: t.TempDir(), Log: s.log})
+	}
+	stopTwo, stopThird = s.coordinateAll(three[:2]), s.coordinate(three[2])
+	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") >= 3 })
+	s.add(2)
+	s.settle()
+	s.wantAverage(s.handInAll(1, s.volunteers)...)
+	for _, config := range three {
+		testkit.Eventually(t, "each roll call over", func() bool { return len(testkit.Must(os.ReadDir(config.MemoryDir))) > 0 })
+	}
+	return s, three, stopTwo, stopThird
+}
+
+// It may have been cut off while the two decided more, and they may be back on images.
+func TestACoordinatorThatHasRunOnCallsTheRollWithTwoThatHaveRebooted(t *testing.T) {
+	s, three, stopTwo, _ := threeAfterAStep(t)
+	stopTwo()
+	testkit.Eventually(t, "no conductor", func() bool { return s.countLines("msg=conducting") == s.countLines("stopped conducting") })
+	s.stopAll(s.volunteers)
+	three[0].MemoryDir, three[1].MemoryDir = t.TempDir(), t.TempDir()
+	s.coordinateAll(three[:2])
+	s.start(s.volunteers[0])
+	s.wantNoSeat(s.volunteers[0], "its machine has restarted", 3)
+	s.start(s.volunteers[1])
+	s.settle()
+	s.wantAverage(s.handInAll(2, s.volunteers)...)
+}
+
+func TestThreeCoordinatorsWhoseMachinesRememberNeedNoWitnesses(t *testing.T) {
+	s, three, stopTwo, stopThird := threeAfterAStep(t)
+	stopTwo()
+	stopThird()
+	s.stopAll(s.volunteers)
+	s.coordinateAll(three)
+	s.start(s.volunteers[0])
+	testkit.Eventually(t, "a seat", func() bool { status, _ := s.volunteers[0].Status(s.ctx); return status.Joined })
+}
+
+func TestThreeOldDisksThatAreVouchedForAreNoticedByTheirMachines(t *testing.T) {
+	s, three, stopTwo, stopThird := threeAfterAStep(t)
+	stopTwo()
+	stopThird()
+	old := slices.Clone(three)
+	for i := range old {
+		old[i].Dir, old[i].UpToDate = old[i].Dir+"-old", true
+		testkit.Check(t, os.CopyFS(old[i].Dir, os.DirFS(three[i].Dir)))
+		s.asImage(old[i])
 	}
 	stop := s.coordinateAll(three)
-	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") == 3 })
-	all := s.add(2)
-	s.settle()
-	s.wantAverage(s.handInAll(1, all)...)
+	s.wantAverage(s.handInAll(2, s.volunteers)...)
+	stop()
+	s.stopAll(s.volunteers)
+	s.coordinateAll(old)
+	testkit.Eventually(t, "the ledger called old", func() bool { return s.countLines("The ledger is out of date") >= 3 })
+}
+
+// Two of them may be images, and the third may have been down while those decided more.
+func TestThreeCoordinatorsThatHaveAllBeenOffForLongWaitForMostOfEachStage(t *testing.T) {
+	s, three, stopTwo, stop := threeAfterAStep(t)
+	all := s.volunteers
+	stopTwo()
 	stop()
 	all[0].stop()
 	all[1].stop()
@@ -689,9 +744,11 @@ func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 }
 
 func TestThreeYoungImagesWaitForMostOfEachStage(t *testing.T) {
-	testkit.KnownBug(t, "three-trust-a-young-disk", "step 2 has a second outcome")
-	_, again, _ := secondOutcome(t, 3, 2, true)
+	s, again, witness := secondOutcome(t, 3, 2, true)
+	s.wantNoSeat(s.volunteers[0], "its machine has restarted", 3)
+	s.start(witness)
 	wantOneOutcome(t, again)
+	s.wantStandstill(witness)
 }
 
 func wantOneOutcome(t *testing.T, again *handIn) {
