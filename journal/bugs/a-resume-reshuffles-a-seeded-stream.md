@@ -14,4 +14,4 @@
 
 **Test.** `test_a_stream_that_the_global_generators_shuffle_keeps_its_order`.
 
-**Cost.** A write for each epoch. After a restart, a CPU's dropout draws that epoch's first numbers again. [Later shuffles beside dropout](dropout-reshuffles-a-resumed-stream.md) are another matter.
+**Cost.** A write for each epoch. After a restart, a CPU's dropout draws that epoch's first numbers again. [Later shuffles beside dropout](dropout-reshuffles-a-resumed-stream.md) needed another fix.

@@ -1,6 +1,7 @@
 """Has Lightning read streams by their bookmark, which alone says what is new: journal/355-one-reader-of-streams.md."""
 
 import copy
+import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -62,6 +63,7 @@ class Reader:
         self._uncounted = progress.current.processed if self._is_restored and not progress.is_last_batch else 0
         self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
         is_cut = isinstance(trainer.limit_train_batches, int) and not trainer.reload_dataloaders_every_n_epochs
+        self._open = functools.partial(self.bookmark.open, keeps_all=is_cut)  # short epochs are all skipped again
         opened_in = max(self.bookmark.first.epoch, 0 if saved else left_at.epoch)
         self._short_epochs = self._place.epoch - opened_in if is_cut and not self._is_restored else 0
         # The fetcher has read ahead in the checkpoint's epoch. An unbroken fit opens each anew, but for the first.
@@ -90,6 +92,8 @@ class Reader:
             raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
         self._fetcher, self._place = fetcher, max(self._place, Place(self._trainer.current_epoch))
         self._skip_short_epochs()
+        if not self._is_restored:
+            self._open(self._place.epoch)
         if self._loop.is_resuming and not self._is_restored and self._has_left_first_epoch:
             iter(self)
         self._loop.epoch_loop.restarting = False  # or it would count on from the checkpoint's batch
@@ -99,6 +103,7 @@ class Reader:
         """A stream may read on where `limit_train_batches` has cut it off."""
         epochs, self._short_epochs = self._short_epochs, 0
         for epoch in range(epochs):
+            self._open(self._place.epoch - epochs + epoch)
             if epoch:  # the first is open
                 iter(self._fetcher)
             for _ in range(int(self._trainer.num_training_batches)):
@@ -106,7 +111,6 @@ class Reader:
                     return
 
     def __iter__(self) -> "Reader":
-        self.bookmark.open(self._place.epoch)
         iter(self._fetcher)
         return self
 
@@ -135,7 +139,8 @@ class Reader:
         self._is_restored = False
         self._states = copy.deepcopy(fetcher.combined_loader._state_dicts()) if fetcher.batches else None
         try:
-            return next(fetcher)
+            with self.bookmark.generators.lent():
+                return next(fetcher)
         except StopIteration:
             if not may_be_spent:  # by the epoch before
                 raise

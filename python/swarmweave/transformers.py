@@ -168,10 +168,8 @@ class Trainer(transformers.Trainer):
         for epoch in itertools.count(bookmark.place.epoch if bookmark else 0):
             if hasattr(loader, "set_epoch"):
                 loader.set_epoch(epoch)
-            if bookmark:
-                bookmark.open(epoch)
             samples, rows = 0, self._rows_read if bookmark and epoch == self._first_place.epoch else 0
-            for batch in loader:
+            for batch in bookmark.read(epoch, loader) if bookmark else loader:
                 samples += _read_for(batch, loader)
                 if (not bookmark or bookmark.advance(Place(epoch, samples))) and rows <= 0:
                     yield batch

@@ -259,27 +259,51 @@ def test_a_stream_that_the_global_generators_shuffle_keeps_its_order(swarm_of, t
         assert sorted(weights) == sorted(first(steps))
 
 
-class Reshuffled(Exception):
-    pass
+SHUFFLES = {
+    "torch": torch.randperm,
+    "Python": lambda size: random.sample(range(size), size),
+    "numpy": np.random.permutation,
+}
 
 
-@pytest.mark.xfail(strict=True, raises=Reshuffled, reason="journal/bugs/dropout-reshuffles-a-resumed-stream.md")
-def test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout(swarm_of, tmp_path, monkeypatch):
+@pytest.mark.parametrize("generator", SHUFFLES)
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout(
+    swarm_of, tmp_path, monkeypatch, framework, generator
+):
     class Sharded(Stream):
         def __iter__(self):
             for shard in torch.eye(SIZE).split([4, 8]):
-                yield from ({"x": row} for row in shard[torch.randperm(len(shard))])
+                yield from ({"x": row} for row in shard[SHUFFLES[generator](len(shard))])
 
     def forward(self, x, plain=Tally.forward):
+        SHUFFLES[generator](SIZE)
         return plain(self, x + 0 * torch.nn.functional.dropout(x))
 
     _, ada = swarm_of(None, "ada")
     monkeypatch.setattr(Tally, "forward", forward)
-    assert sorted(train(ada, tmp_path, 8, stream=Sharded)) == sorted(first(8))
-    uses = train(ada, tmp_path, SIZE, stream=Sharded)
-    assert sum(uses) == SIZE
-    if max(uses) > 1:
-        raise Reshuffled
+    for steps in (8, SIZE, SIZE + 8, 2 * SIZE):
+        transformers.set_seed(0)
+        if framework == "Trainer":
+            uses = train(ada, tmp_path, steps, stream=Sharded)
+        else:
+            uses = fit(ada, steps, stream=Sharded).model.weight.tolist()
+        assert sorted(uses) == sorted(first(steps))
+
+
+@pytest.mark.parametrize(("fetched", "computed"), [(3, 0), (0, 3), (3, 3)])
+def test_a_stream_and_its_model_draw_as_each_would_alone_but_not_the_same_numbers(fetched, computed):
+    from swarmweave.torch.generators import Generators
+
+    generators, streams, models = Generators(), [], []
+    alone = torch.rand(15, generator=torch.Generator().manual_seed(0)).tolist()
+    torch.manual_seed(0)
+    for _ in range(5):
+        with generators.lent():
+            streams += torch.rand(fetched).tolist()
+        models += torch.rand(computed).tolist()
+    assert (streams or models) == alone
+    assert len({*streams, *models[computed:]}) == 5 * fetched + 4 * computed
 
 
 class Endless(Stream):

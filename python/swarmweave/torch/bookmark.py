@@ -5,15 +5,16 @@ import json
 import os
 import random
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
 from ..errors import Error
 from ..peer import SOCKET, Peer
+from .generators import Generators
 from .wrapper import Wrapper
 
 FILE = "streams.sqlite"
@@ -56,19 +57,33 @@ class Bookmark:
         # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
         is_unbegun = status.ready and not (status.begun or status.handed_in) and status.step <= optimizer.next_step
         self._standing = step + 1, self._after(step + (not is_unbegun))
+        self.generators = Generators()
 
-    def open(self, epoch: int) -> None:
+    def open(self, epoch: int, *, keeps_all: bool = False) -> None:
         """Sets the global generators as they were when that epoch was first opened, since they may decide its order."""
         now = [torch.get_rng_state(), random.getstate(), np.random.get_state(legacy=False)]
         key, text = (self._stream, epoch), json.dumps(now, default=lambda array: array.tolist())
         with self._marks() as marks:
-            marks.execute("DELETE FROM draws WHERE stream = ? AND epoch <= ? - ?", (*key, KEPT_EPOCHS))
+            if not keeps_all:
+                marks.execute("DELETE FROM draws WHERE stream = ? AND epoch <= ? - ?", (*key, KEPT_EPOCHS))
             marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, text))
             [text] = marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()
         torchs, (version, words, spare), numpys = json.loads(text)
         torch.set_rng_state(torch.tensor(torchs, dtype=torch.uint8, device="cpu"))
         random.setstate((version, tuple(words), spare))
         np.random.set_state(numpys)
+        self.generators = Generators()
+
+    def read(self, epoch: int, loader: Iterable[Any]) -> Iterator[Any]:
+        """Gives an epoch's batches, in the order that they first had."""
+        self.open(epoch)
+        batches, end = iter(loader), object()
+        while True:
+            with self.generators.lent():
+                batch = next(batches, end)
+            if batch is end:
+                return
+            yield batch
 
     def note(self) -> None:
         """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
