@@ -1,5 +1,7 @@
 """What the PyTorch wrappers find hard to see. Each marked test accepts only the wrong result of its own open bug."""
 
+import copy
+import pickle
 import shutil
 
 import pytest
@@ -83,9 +85,11 @@ def stage_beside(peer, body, loss, model=None):
     [
         (nn.Sequential, None),
         (nn.Sequential, "aot_eager"),
+        (lambda *layers: copy.deepcopy(nn.Sequential(*layers)), None),
+        (lambda *layers: pickle.loads(pickle.dumps(nn.Sequential(*layers))), None),
         pytest.param(lambda *layers: layers, None, marks=known_bug("an-unwatched-loss-uses-a-foreign-weight")),
     ],
-    ids=["plain", "compiled", "never one model"],
+    ids=["plain", "compiled", "copied", "unpickled", "never one model"],
 )
 def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too(swarm_of, whole, backend):
     def loss(output, labels):
@@ -129,6 +133,33 @@ def test_a_model_with_other_layers_is_refused_but_not_one_with_a_quicker_class(s
     with pytest.raises(errors.WrongRecipe, match=words):
         wrap(ben, other)
     wrap(ben, {0: type("Fused", (nn.LayerNorm,), {"__module__": __name__})(4), 1: nn.ReLU(inplace=True)})
+
+
+def encoder(activation):
+    return nn.TransformerEncoderLayer(4, 1, 4, activation=activation)
+
+
+@pytest.mark.parametrize(
+    ("make", "first", "same", "other"),
+    [
+        (encoder, "gelu", nn.GELU(), nn.GELU("tanh")),
+        (encoder, nn.functional.relu, lambda x: x.relu(), "gelu"),
+        (lambda padding: nn.Conv2d(1, 1, (3, 5), padding=padding), "same", (1, 2), (2, 1)),
+        (lambda padding: nn.Conv1d(1, 1, 2, padding=padding), "valid", 0, "same"),
+        (nn.MaxPool2d, 2, [2, 2], (2, 1)),
+    ],
+    ids=["gelu", "lambda", "same", "valid", "square"],
+)
+def test_a_layer_is_the_same_however_it_is_spelt(swarm_of, make, first, same, other):
+    def wrap(peer, spelling):
+        model = nn.Sequential(nn.Linear(4, 4), make(spelling))
+        return Optimizer(peer, model, torch.optim.SGD(model.parameters()))
+
+    _, ada, ben = swarm_of(None, "ada", "ben")
+    wrap(ada, first)
+    wrap(ben, same)
+    with pytest.raises(errors.WrongRecipe, match=r"layer\.1"):
+        wrap(ben, other)
 
 
 @known_bug("other-code-trains-along")

@@ -22,9 +22,14 @@ KINDS_OF_LAYERS = {
     for kind in ("activation", "batchnorm", "conv", "instancenorm", "loss", "normalization", "pooling", "transformer")
 }
 CONSTANTS = (
-    *("activation", "approximate", "negative_slope", "dim", "eps", "num_groups", "num_heads", "norm_first"),
+    *("approximate", "negative_slope", "dim", "eps", "num_groups", "num_heads", "norm_first"),
     *("kernel_size", "stride", "padding", "padding_mode", "dilation", "label_smoothing"),
 )
+# A transformer's layer takes its activation as a layer, or as a function such as these.
+ACTIVATIONS = {
+    getattr(torch.nn.functional, name.lower()): getattr(torch.nn, name)()
+    for name in ("ELU", "GELU", "Mish", "ReLU", "SELU", "Sigmoid", "SiLU", "Softplus", "Tanh")
+} | {torch.relu: torch.nn.ReLU(), torch.tanh: torch.nn.Tanh(), torch.nn.functional.leaky_relu: torch.nn.LeakyReLU()}
 GAINED = re.compile(r"((?:inner\.)?)(optimizer\.\d+\.decoupled_weight_decay|scheduler\.(\d+\.)*_is_initial)")
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -55,14 +60,24 @@ def torchs_layers(module: torch.nn.Module) -> Iterator[tuple[str, str]]:
     """Says what each of torch's own layers computes with its weights, under its plain name."""
     for layer, _, plain in _layers(module):
         if type(layer).__module__ in KINDS_OF_LAYERS:
-            own = {key: value for key in CONSTANTS if (value := vars(layer).get(key)) is not None}
-            words = (f"{key}={_constant(value)}" for key, value in own.items())
-            yield plain.rstrip("."), f"{type(layer).__name__}({', '.join(words)})"
+            yield plain.rstrip("."), _described(layer)
+            given = vars(layer).get("activation")
+            yield from ((f"{plain}activation", _described(like)) for f, like in ACTIVATIONS.items() if f is given)
+
+
+def _described(layer: torch.nn.Module) -> str:
+    """Has one wording for a constant's several spellings."""
+    own = vars(layer)
+    if isinstance(own.get("padding"), str):
+        sides = own["_reversed_padding_repeated_twice"][::-1]
+        own = own | {"padding": sides[::2]} if sides[::2] == sides[1::2] else own
+    words = (f"{key}={_constant(own[key])}" for key in CONSTANTS if own.get(key) is not None)
+    return f"{type(layer).__name__}({', '.join(words)})"
 
 
 def _constant(value: Any) -> str:
-    if callable(value):
-        return getattr(value, "__name__", type(value).__name__)
+    if isinstance(value, list | tuple):
+        return _constant(value[0]) if len({*value}) == 1 else str(tuple(value))
     return f"{value:g}" if isinstance(value, float) else str(value)
 
 

@@ -176,7 +176,8 @@ def _note(parent: torch.nn.Module, name: str, child: torch.nn.Module | None) -> 
         return
     if hasattr(_watched, "places"):
         _watched.places.setdefault(child, (parent, name))
-    if child._parameters or child._modules or isinstance(child, Sized):  # two models may share one activation
+    own = vars(child)  # which is empty if it is yet to be unpickled
+    if own.get("_parameters") or own.get("_modules") or isinstance(child, Sized):  # two models may share an activation
         with _joining:
             smaller, larger = sorted(map(_family, (parent, child)), key=len)
             for key, layer in [] if smaller is larger else smaller.items():
@@ -190,5 +191,13 @@ def _family(layer: torch.nn.Module) -> Family:
     return _families[id(layer)]
 
 
+def _restore(self: torch.nn.Module, state: Any, plain: Any = torch.nn.Module.__setstate__) -> None:
+    plain(self, state)
+    for name, child in vars(self).get("_modules", {}).items():
+        _note(self, name, child)
+
+
+# No hook is told of a module that is copied or unpickled. torch's compiler learns of those in this way too.
+torch.nn.Module.__setstate__ = _restore  # type: ignore[method-assign]
 # It stays, since torch's table of hooks must not change while another thread builds a module.
 torch.nn.modules.module.register_module_module_registration_hook(_note)
