@@ -37,11 +37,13 @@ type Client struct {
 	Folder string
 	// Since, if set, goes with a recipe, as in a Request.
 	Since *uint64
+	// Onlooker is for a program that watches a peer, and is not its trainer.
+	Onlooker bool
 }
 
 // Status asks the peer about itself.
 func (c Client) Status(ctx context.Context) (Status, error) {
-	reply, err := c.call(ctx, Request{Op: OpStatus}, nil)
+	reply, err := c.call(ctx, Request{Op: OpStatus, Onlooker: c.Onlooker}, nil)
 	if err != nil {
 		return Status{}, err
 	}

@@ -33,6 +33,8 @@ type Request struct {
 	Weight float64 `json:"weight,omitempty"`
 	// Loss, with a hand-in, is the mean over its samples. It is optional, and only shown to the organiser.
 	Loss *float32 `json:"loss,omitempty"`
+	// Onlooker, with a status, says that no trainer will read the reply, which is therefore no word of a move.
+	Onlooker bool `json:"onlooker,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
 	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.

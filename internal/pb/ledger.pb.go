@@ -1943,8 +1943,10 @@ type Dossier struct {
 	// Those that the organiser has given up.
 	Lost []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The last steps to which it has led a trainer that names no history.
-	Taught        []*Mark    `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
-	Deal          *Testimony `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	Taught []*Mark    `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
+	Deal   *Testimony `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	// The last stage of which its trainer cannot have missed word.
+	KnownStage    *uint32 `protobuf:"varint,6,opt,name=known_stage,json=knownStage,proto3,oneof" json:"known_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2014,13 @@ func (x *Dossier) GetDeal() *Testimony {
 		return x.Deal
 	}
 	return nil
+}
+
+func (x *Dossier) GetKnownStage() uint32 {
+	if x != nil && x.KnownStage != nil {
+		return *x.KnownStage
+	}
+	return 0
 }
 
 // Credence is what the ledger knows of its own age.
@@ -2773,13 +2782,16 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04mark\x18\x05 \x01(\v2\x13.swarmweave.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12#\n" +
 	"\rdoubtful_from\x18\a \x01(\x04R\fdoubtfulFrom\x12\x14\n" +
-	"\x05dealt\x18\b \x01(\x04R\x05dealt\"\xf0\x01\n" +
+	"\x05dealt\x18\b \x01(\x04R\x05dealt\"\xa6\x02\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
 	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12+\n" +
 	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\x12,\n" +
-	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\"\xdf\x01\n" +
+	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\x12$\n" +
+	"\vknown_stage\x18\x06 \x01(\rH\x00R\n" +
+	"knownStage\x88\x01\x01B\x0e\n" +
+	"\f_known_stage\"\xdf\x01\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
@@ -2906,6 +2918,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}

@@ -77,14 +77,9 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if err != nil && !errors.As(err, &reply.Error) {
 		reply.Error = failure(trainer.CodeUnavailable, "the peer is stopping; ask for the result of step %d when it is back", c.Step)
 	}
-	if reply.Receipt != nil || reply.State != nil {
+	if isNews := c.noteKnownStage(reply); isNews || reply.Receipt != nil || reply.State != nil {
 		c.noteTaught(reply)
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
-	}
-	if reply.Receipt != nil {
-		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Receipt.Stage)))
-	} else if status := reply.Status; status != nil && status.Joined && (status.Step == 1 || c.knownStage.Load() == nil) {
-		c.knownStage.Store(new(uint32(status.Stage))) // a run's first plans move its peers about, while their trainers wait
 	}
 	if reply.Result != "" {
 		reply.ResultSum, reply.Zeros = fmt.Sprintf("%016x", c.sum), c.zeros

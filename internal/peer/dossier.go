@@ -42,6 +42,8 @@ type dossier struct {
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
 	retraced chan struct{}
 	taught   []*pb.Mark // where it has lately led a trainer that names no history
+	// knownStage is the peer's as of its last reply, since a trainer may outlive its peer.
+	knownStage *uint32
 
 	changedAt time.Time
 	filed     chan struct{} // closed once what has changed is on disk; nil if a write has that already
@@ -113,9 +115,7 @@ func (p *Peer) openDossier() {
 	if err := p.dossier.read(p.config.Dir); err != nil {
 		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
 	}
-	if taught := p.dossier.taught; len(taught) > 0 { // a trainer may outlive its peer
-		p.knownStage.Store(&taught[len(taught)-1].Stage)
-	}
+	p.knownStage.Store(p.dossier.knownStage)
 }
 
 // read takes what a peer's folder has, if anything.
@@ -131,6 +131,9 @@ func (d *dossier) read(dir string) error {
 	}
 	d.plan, d.steps, d.lost, d.taught, d.deal = kept.Plan, kept.Steps, kept.Lost, kept.Taught, kept.Deal
 	d.term = kept.Plan // a conductor does not repeat what it is shown
+	if d.knownStage = kept.KnownStage; d.knownStage == nil && len(d.taught) > 0 {
+		d.knownStage = &d.taught[len(d.taught)-1].Stage // an older release kept only those
+	}
 	return nil
 }
 
@@ -150,7 +153,7 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		}
 		p.mu.Lock()
 		filed := d.filed
-		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Taught: d.taught, Deal: d.deal})
+		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Taught: d.taught, Deal: d.deal, KnownStage: d.knownStage})
 		d.filed, d.filing, d.filingAt = nil, filed, d.changedAt
 		p.mu.Unlock()
 		if filed == nil && !failing {
@@ -271,6 +274,27 @@ func (c *call) checkUnnamed(mark *pb.Mark) error {
 	}
 	return failure(trainer.CodeLostHistory, "step %d of stage %d may have been decided twice, as the run was restored or forced, and the trainer does not show that its "+
 		"state comes from that step and not from a lost one. Keep a copy of the weights, then name their history, or catch up with no state", mark.Step, mark.Stage)
+}
+
+// noteKnownStage takes a reply's word of the stage, and reports whether the disk has yet to have that.
+func (c *call) noteKnownStage(reply trainer.Reply) (isNews bool) {
+	switch status := reply.Status; {
+	case reply.Receipt != nil:
+		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Receipt.Stage)))
+	case status == nil || !status.Joined:
+	case status.Step == 1 && !c.Onlooker: // a run's first plans move its peers about, while their trainers wait
+		c.knownStage.Store(new(uint32(status.Stage)))
+	default:
+		c.knownStage.CompareAndSwap(nil, new(uint32(status.Stage)))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d, known := &c.dossier, c.knownStage.Load()
+	if isNews = known != nil && (d.knownStage == nil || *d.knownStage != *known); isNews {
+		d.knownStage = known
+		d.change()
+	}
+	return isNews
 }
 
 // noteTaught remembers where a reply leads a trainer that names no history.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"testing"
 
 	"github.com/commonweal/swarmweave/trainer"
@@ -17,6 +18,28 @@ func TestAStatusIsWordOfAMoveOnlyBeforeTheFirstStepIsOver(t *testing.T) {
 		handIn := &call{Peer: p, Request: trainer.Request{Op: trainer.OpAverage, Weight: 1}}
 		if handIn.presumeStage(); int(*handIn.Stage) != told.wanted {
 			t.Errorf("after %+v, values are taken to be for stage %d", told, *handIn.Stage)
+		}
+	}
+}
+
+func TestNeitherAnOnlookersStatusNorARestartIsWordOfAMove(t *testing.T) {
+	config := Config{Dir: t.TempDir()}
+	living := &Peer{config: config}
+	living.openDossier()
+	ctx, stop := context.WithCancel(t.Context())
+	living.running.Go(func() { living.fileDossier(ctx) })
+	for stage, isOnlooker := range []bool{false, true} {
+		asking := &call{Peer: living, Request: trainer.Request{Onlooker: isOnlooker}, emit: func(trainer.Reply) {}}
+		asking.conclude(trainer.Reply{Status: &trainer.Status{Joined: true, Step: 1, Stage: stage}}, nil)
+	}
+	stop()
+	living.running.Wait()
+	restarted := &Peer{config: config}
+	restarted.openDossier()
+	for name, p := range map[string]*Peer{"living": living, "restarted": restarted} {
+		handIn := &call{Peer: p, Request: trainer.Request{Op: trainer.OpAverage, Weight: 1}}
+		if handIn.presumeStage(); handIn.Stage == nil || *handIn.Stage != 0 {
+			t.Errorf("the %s peer does not hold values to stage 0, which their trainer was told", name)
 		}
 	}
 }

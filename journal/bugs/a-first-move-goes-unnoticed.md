@@ -1,14 +1,16 @@
-# Around a run's first step, values that name no stage can count in another
+# Around a run's first step, values that name no stage could count in another
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model testing [the check of such trainers](a-trainer-that-names-no-stage-is-believed.md) from outside. It takes several stages, and a trainer of the local API or in Go that has no state and names no `stage`.
 
-**How it shows, and why.**
+**How it showed, and why.**
 
-- Under `volunteer`, a first plan moves a peer whose trainer has asked for its stage, and its values count in the new one. `conclude`, in `peer/call.go`, takes any `status` in step 1 as word to the trainer, but `volunteer` asks for it too.
-- A peer is moved after its trainer's first step, and is then killed and restarted. The stage that the trainer knows reaches the disk only with the next step, by a reading of `noteTaught`.
+- Under `volunteer`, a first plan moved a peer whose trainer had asked for its stage, and its values counted in the new one. The peer took any `status` in step 1 as word to the trainer, but `volunteer` asks for it too.
+- A peer was moved after its trainer's first step, and was then killed and restarted. The stage that the trainer knew reached the disk only with the next step.
 
-**Left to try.** Let only a trainer's own requests change that stage, and write it as it changes.
+**Fix.** `volunteer`, `status`, `doctor` and the Python client's probes ask as an `onlooker`, which is no word of a move. The known stage has its own field in `seen.bin`, written before the reply that changes it.
 
-**Test.** None yet.
+**Test.** `TestNeitherAnOnlookersStatusNorARestartIsWordOfAMove`.
+
+**Cost.** One write for each move, and a new optional field in a request and in `seen.bin`. A user's own monitor sends what a trainer does, so it must say `onlooker` too.

@@ -1,6 +1,6 @@
 # A trainer that named no stage had its values counted in another
 
-**Fixed.** WRONG, but for [a move around the first step](a-first-move-goes-unnoticed.md)
+**Fixed.** WRONG. [A move around the first step](a-first-move-goes-unnoticed.md) took a second fix.
 
 **Found by** a model reading [the project's records](a-go-trainer-cannot-name-its-stage.md) (K35).
 

@@ -71,6 +71,9 @@ class Client:
             raise failure
         return reply
 
+    def is_paused(self) -> bool:
+        return bool(self.call("status", onlooker=True)["status"]["paused"])
+
     def insist(self, op: str, **request: Any) -> Json:
         """Makes a request that is safe to repeat, and repeats it for as long as it is `Unavailable`."""
         patience = Patience(self)
@@ -102,7 +105,7 @@ class Patience:
         now = time.monotonic()
         self._waited_s += min(now - (self._failed_at or now), LONGEST_ASKING_S)
         self._failed_at = now
-        if self._client.call("status")["status"]["paused"]:
+        if self._client.is_paused():
             self._waited_s = 0.0
         elif self._waited_s > self._client.timeout_s:
             raise Timeout(f"no step for {self._client.timeout_s:g} s: {error}") from error
@@ -213,7 +216,7 @@ class Line:
         if self.op == "status":
             if waited_s >= min(FROZEN_AFTER_S, self.client.timeout_s):
                 raise self.client.gone(f"has been silent for {waited_s:g} s")
-        elif (overdue or waited_s % PROBE_EVERY_S == 0) and self.client.call("status")["status"]["paused"]:
+        elif (overdue or waited_s % PROBE_EVERY_S == 0) and self.client.is_paused():
             self._warn_of_pause()
             return 0.0
         elif overdue:
