@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// An Archive says how much of the run would outlast all its volunteers. Of several archives it describes the best.
+// An Archive says how much of the run would outlast all its volunteers. Of several archives it describes the best, and lists the rest.
 type Archive struct {
 	// Running says that one answers, and Whole that it has a copy of every stage.
 	Running bool `json:"running"`
@@ -30,8 +32,10 @@ type Archive struct {
 	// Spans are the first and last steps of each stretch whose states it can make, by stage.
 	Spans map[uint32][][2]uint64 `json:"spans,omitempty"`
 	// Text says all that in a sentence. Warning is empty unless the organiser should act.
-	Text    string `json:"text"`
-	Warning string `json:"warning,omitempty"`
+	Text    string     `json:"text"`
+	Warning string     `json:"warning,omitempty"`
+	ID      string     `json:"id,omitempty"`
+	Others  []*Archive `json:"others,omitempty"`
 }
 
 // archive is nil in a run that has nothing to archive.
@@ -51,15 +55,24 @@ func (r *Record) archive(now time.Time) *Archive {
 		}
 	}
 	warnings := func(a *Archive) int { return min(1, len(a.Warning)) }
-	return slices.MinFunc(all, func(a, b *Archive) int {
+	slices.SortStableFunc(all, func(a, b *Archive) int {
 		return cmp.Or(cmp.Compare(warnings(a), warnings(b)), cmp.Compare(a.StepsBehind, b.StepsBehind))
 	})
+	best := all[0]
+	best.Others = all[1:]
+	for _, other := range best.Others {
+		best.Text += fmt.Sprintf(" Archive %s: %s", other.ID, other.Text)
+		if other.Warning != "" {
+			best.Warning = strings.TrimSpace(fmt.Sprintf("%s Archive %s: %s", best.Warning, other.ID, other.Warning))
+		}
+	}
+	return best
 }
 
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
 	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep, ExportedUpTo: shown.ExportedUpTo}
-	a.Spans, a.Computes = byStage(shown.Spans), shown.Computes
+	a.ID, a.Spans, a.Computes = identity.FormatID(shown.Id), byStage(shown.Spans), shown.Computes
 	for index, stage := range stages {
 		var step uint64
 		if i := slices.IndexFunc(shown.Copies, func(at *pb.Position) bool { return int(at.Stage) == index }); i >= 0 {
@@ -90,7 +103,7 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	}
 	switch {
 	case !a.Running:
-		a.Warning = "The archive does not answer, so new steps are only on the volunteers' disks: start it again."
+		a.Warning = "The archive does not answer, so it copies no new steps: start it again."
 	case a.StepsBehind > registrar.Interval:
 		a.Warning = fmt.Sprintf("The archive is %d steps behind: check its log, its link and its disk.", a.StepsBehind)
 	case !shown.Reachable && a.Whole:

@@ -63,3 +63,19 @@ func TestNoAcceptanceIsOfferedWhileItWouldBeRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASoundArchiveHidesNoOther(t *testing.T) {
+	record, now := observe.New(&pb.Settings{Stages: 1}), time.Unix(1e9, 0)
+	record.See(now, &pb.Glance{AgeMs: 1, Stages: []*pb.Glance_Stage{{Step: 5}}, Archive: &pb.ArchiveGlance{Archives: []*pb.ArchiveGlance_Archive{
+		{Id: 1, Reachable: true, Silent: true, Copies: []*pb.Position{{Step: 2}}},
+		{Id: 2, Reachable: true, Copies: []*pb.Position{{Step: 4}}},
+		{Id: 3, Reachable: true, Copies: []*pb.Position{{Step: 4}}, Exports: &pb.Exports{Trouble: "no room"}},
+	}}})
+	o := record.Overview(now, nil)
+	said := strings.Join(append(o.Health.Concerns, o.Archive.Text), " ")
+	for _, want := range []string{"01: The archive does not answer", "01: The archive's copy is of step 2", "03: A scheduled export has failed"} {
+		if !strings.Contains(said, want) || o.Archive.Step != 4 {
+			t.Errorf("of step %d it says %q, without %q", o.Archive.Step, said, want)
+		}
+	}
+}
