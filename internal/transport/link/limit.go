@@ -13,7 +13,7 @@ import (
 type limit struct{ *rate.Limiter }
 
 func newLimit(bytesPerS float32) *limit {
-	const burstS = 0.5
+	const burstS = 0.05
 	if bytesPerS <= 0 {
 		return nil
 	}

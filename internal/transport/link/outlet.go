@@ -63,18 +63,27 @@ func within(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return limited{traffic.Counted(conn)}, nil
+	return &limited{Conn: traffic.Counted(conn), socket: conn}, nil
 }
 
-type limited struct{ net.Conn }
+type limited struct {
+	net.Conn
+	socket     net.Conn
+	read, paid uint64
+}
 
-func (c limited) Read(b []byte) (int, error) {
+// Read also pays for what waits in the system's buffer, where that is known, as it has crossed the line already.
+func (c *limited) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	processDown.spend(n, nil)
+	c.read += uint64(n)
+	info, _ := inspect(c.socket)
+	due := max(c.paid, c.read, info.receivedBytes) - c.paid
+	c.paid += due
+	processDown.spend(int(due), nil)
 	return n, err
 }
 
-func (c limited) Write(b []byte) (int, error) {
+func (c *limited) Write(b []byte) (int, error) {
 	processUp.spend(len(b), nil)
 	return c.Conn.Write(b)
 }

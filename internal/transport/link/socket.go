@@ -137,6 +137,7 @@ func (s *socket) inspect() kernelInfo {
 // kernelInfo is what the operating system knows of a TCP connection.
 type kernelInfo struct {
 	deliveredBytes uint64 // that the other end has acknowledged
+	receivedBytes  uint64
 	ackBytes       uint64 // of the packets that only acknowledged
 	sentBytes      uint64 // for the first time
 	lostBytes      uint64 // that were sent again

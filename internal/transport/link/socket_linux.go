@@ -43,6 +43,7 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 		if tcp, err := quick.TCPInfo(fd); err == nil {
 			info, ok = kernelInfo{
 				deliveredBytes: tcp.Bytes_acked + sackedBytes(tcp),
+				receivedBytes:  tcp.Bytes_received,
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),
 				sentBytes:      tcp.Bytes_sent - tcp.Bytes_retrans,
 				lostBytes:      tcp.Bytes_retrans,
