@@ -97,7 +97,7 @@ func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) 
 }
 
 func activity(s trainer.Status) string {
-	const barWidth = 20
+	const barWidth, stalledAfterS = 20, 30 * 60
 	switch {
 	case s.Resting != "":
 		return s.Resting
@@ -111,6 +111,8 @@ func activity(s trainer.Status) string {
 		return "the run has ended"
 	case s.Paused:
 		return "paused by the organiser"
+	case s.TrainerAwayS > stalledAfterS && s.Idled == "":
+		return "stalled: the script has made no call for " + observe.Duration(s.TrainerAwayS) + "; if it hangs, `kill` it, and `volunteer` starts it again"
 	case s.Dropped != "":
 		return "sitting out: " + observe.Printable(s.Dropped)
 	case s.Idled != "":

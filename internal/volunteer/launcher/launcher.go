@@ -94,7 +94,7 @@ func (l *Launcher) Offer(ctx context.Context) error {
 	return err
 }
 
-// Prepare sets up the run's present and coming code, so that the peer need not hold a seat meanwhile. Either is enough, as
+// Prepare sets up the run's coming code, or else its present, so that the peer need not hold a seat meanwhile. One is enough, as
 // the run may need this peer to get from code that cannot be installed to the other.
 func (l *Launcher) Prepare(ctx context.Context) error {
 	named, err := l.which(ctx)
@@ -105,17 +105,14 @@ func (l *Launcher) Prepare(ctx context.Context) error {
 	l.sweep(digests...)
 	defer l.sweep(digests...) // it then knows their environments
 	var failures []error
-	for _, digest := range digests {
-		if _, err := l.prepare(ctx, digest); volunteer.IsFatal(err) {
+	for _, digest := range slices.Backward(digests) {
+		_, err := l.prepare(ctx, digest)
+		if err == nil || volunteer.IsFatal(err) || errors.Is(err, errReplaced) {
 			return err
-		} else if err != nil {
-			failures = append(failures, err)
 		}
+		failures = append(failures, err)
 	}
-	switch {
-	case len(failures) < len(digests):
-		return nil
-	case named.Stopped:
+	if named.Stopped {
 		return volunteer.ErrStopped
 	}
 	return errors.Join(failures...)

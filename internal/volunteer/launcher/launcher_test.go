@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/bundle"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -60,8 +62,12 @@ func (r *run) Which(context.Context) (*pb.WhichReply, error) {
 	return &pb.WhichReply{Current: r.status.Load().Edition.Code, Coming: r.status.Load().ComingCode, Stopped: r.status.Load().Stopped}, nil
 }
 
-func (r *run) Fetch(_ context.Context, digest string) ([]byte, error) {
+func (r *run) Fetch(ctx context.Context, digest string) ([]byte, error) {
 	r.fetched++
+	if digest == endless {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if digest == unfit {
 		return nil, errors.New("it cannot be set up")
 	}
@@ -144,7 +150,35 @@ func TestOnlyThePresentCodeIsKept(t *testing.T) {
 	}
 }
 
-const unfit = "0123456789ab"
+const unfit, endless = "0123456789ab", "ba9876543210"
+
+func TestNewCodeEndsASetUpThatHangs(t *testing.T) {
+	for _, hasPeer := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRun(t)
+			next := r.sign(r.authority, "true")
+			r.name(endless, "")
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+			defer cancel()
+			ended := make(chan error)
+			go func() {
+				if hasPeer {
+					ended <- r.Train(ctx, r.Dir)
+				} else {
+					ended <- r.Prepare(ctx)
+				}
+			}()
+			time.Sleep(time.Hour)
+			r.name(endless, next)
+			if err := <-ended; err == nil || volunteer.IsFatal(err) {
+				t.Fatalf("it ends with %v", err)
+			}
+			if err := r.Prepare(ctx); err != nil || ctx.Err() != nil {
+				t.Errorf("with a peer (%v), it never gets to the new code (%v)", hasPeer, err)
+			}
+		})
+	}
+}
 
 func TestCodeThatCannotBeSetUpIsReplacedOrStopped(t *testing.T) {
 	r := newRun(t)

@@ -2,14 +2,17 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/bundle"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/internal/volunteer/python"
@@ -40,6 +43,14 @@ func envName(of bundle.Manifest) string {
 
 // prepare checks the signature every time. Consent comes before any package is installed, as that may run code too.
 func (l *Launcher) prepare(ctx context.Context, digest string) (ready prepared, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		stop(nil)
+	}()
+	go l.stopIfReplaced(ctx, digest, stop)
 	l.preparing.Lock()
 	defer l.preparing.Unlock()
 	if ready, err = l.offer(ctx, digest); err != nil || l.OwnPython != "" {
@@ -50,6 +61,24 @@ func (l *Launcher) prepare(ctx context.Context, digest string) (ready prepared, 
 		return ready, volunteer.Fatal(err)
 	}
 	return ready, err
+}
+
+var errReplaced = errors.New("the organiser has named other code while this was being set up")
+
+// stopIfReplaced lets the organiser end an installation that hangs. No time could, as a slow line may take any.
+func (l *Launcher) stopIfReplaced(ctx context.Context, digest string, stop context.CancelCauseFunc) {
+	const every = 20 * time.Second
+	var first *pb.WhichReply
+	for ; ctx.Err() == nil; volunteer.Sleep(ctx, every) {
+		named, err := l.Source.Which(ctx)
+		if err != nil {
+			continue
+		}
+		first = cmp.Or(first, named)
+		if newest := cmp.Or(named.Coming, named.Current); newest != digest && newest != cmp.Or(first.Coming, first.Current) {
+			stop(errReplaced)
+		}
+	}
 }
 
 // offer unpacks some code, so that the owner can read it before they accept it.
