@@ -132,6 +132,10 @@ class Callback(lightning.Callback):
             raise Error(f"this batch shows no number of samples: {HOW_TO_COUNT}")
         return operator.index(count)
 
+    def on_before_zero_grad(self, *_: Any) -> None:
+        """An epoch may have ended amid an accumulation, whose gradients are now thrown away."""
+        self._samples, self._batches, self._loss = 0, 0, 0.0
+
     def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
         """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
         self._samples += self._batch_size  # only now, as `training_step` may skip a batch

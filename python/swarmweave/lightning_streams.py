@@ -1,7 +1,7 @@
 """Has Lightning read streams by their bookmark, which alone says what is new: journal/355-one-reader-of-streams.md."""
 
 import copy
-import functools
+import itertools
 from collections.abc import Callable
 from typing import Any
 
@@ -12,7 +12,7 @@ from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
 
 from .errors import Error
 from .peer import Peer
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, has_lasting_workers, trainer_index
 from .torch.wrapper import Wrapper
 
 STATES = "combined_loader"  # Lightning's key for those of the loaders
@@ -62,16 +62,18 @@ class Reader:
         self._place = left_at if self._is_restored else Place(self.bookmark.place.epoch)
         self._uncounted = progress.current.processed if self._is_restored and not progress.is_last_batch else 0
         self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
-        is_cut = isinstance(trainer.limit_train_batches, int) and not trainer.reload_dataloaders_every_n_epochs
-        self._open = functools.partial(self.bookmark.open, keeps_all=is_cut)  # short epochs are all skipped again
-        opened_in = max(self.bookmark.first.epoch, 0 if saved else left_at.epoch)
-        self._short_epochs = self._place.epoch - opened_in if is_cut and not self._is_restored else 0
+        every = trainer.reload_dataloaders_every_n_epochs
+        is_cut = isinstance(trainer.limit_train_batches, int) and not every
+        self._spans_epochs = is_cut or any(map(has_lasting_workers, streams_of(trainer)))
+        reloaded_in = self._loaded_in(self._place.epoch)
+        opened_in = max(self.bookmark.first.epoch, 0 if saved else left_at.epoch, reloaded_in)
+        self._earlier = range(opened_in, self._place.epoch if self._spans_epochs and not self._is_restored else 0)
         # The fetcher has read ahead in the checkpoint's epoch. An unbroken fit opens each anew, but for the first.
         self._has_left_first_epoch = max(left_at, self._place).epoch > 0
         if not self._place.samples:  # the epoch begins, with its hooks
             self._loop.reset_restart_stage()
-        if self._place.epoch and (every := trainer.reload_dataloaders_every_n_epochs):
-            self._reload_as_of(self._place.epoch - self._place.epoch % every)
+        if self._place.epoch and every:
+            self._reload_as_of(reloaded_in)
         _set(self._loop.epoch_progress.current, self._place.epoch)
         self._run, self._loop.epoch_loop.run = self._loop.epoch_loop.run, self._run_epoch
 
@@ -91,24 +93,35 @@ class Reader:
         if not isinstance(fetcher, _PrefetchDataFetcher):
             raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
         self._fetcher, self._place = fetcher, max(self._place, Place(self._trainer.current_epoch))
-        self._skip_short_epochs()
-        if not self._is_restored:
-            self._open(self._place.epoch)
-        if self._loop.is_resuming and not self._is_restored and self._has_left_first_epoch:
+        self._skip_earlier_epochs()
+        has_new_workers = not self._is_restored and self._open(self._place.epoch)
+        is_reopened = self._loop.is_resuming and not self._is_restored and self._has_left_first_epoch
+        if is_reopened or (has_new_workers and not self._place.epoch):  # the loop opens any other
             iter(self)
         self._loop.epoch_loop.restarting = False  # or it would count on from the checkpoint's batch
         self._run(self)
 
-    def _skip_short_epochs(self) -> None:
-        """A stream may read on where `limit_train_batches` has cut it off."""
-        epochs, self._short_epochs = self._short_epochs, 0
-        for epoch in range(epochs):
-            self._open(self._place.epoch - epochs + epoch)
-            if epoch:  # the first is open
+    def _open(self, epoch: int) -> bool:
+        """Returns whether it has let new loaders' workers go, which started too early to have the epoch's seed."""
+        self.bookmark.open(epoch, keeps_all=self._spans_epochs)
+        new = streams_of(self._trainer) if epoch == self._loaded_in(epoch) else []
+        for loader in filter(has_lasting_workers, new):
+            loader._iterator = None
+        return any(map(has_lasting_workers, new))
+
+    def _loaded_in(self, epoch: int) -> int:
+        every = self._trainer.reload_dataloaders_every_n_epochs
+        return epoch - epoch % every if every else 0
+
+    def _skip_earlier_epochs(self) -> None:
+        """A stream may read on where `limit_train_batches` has cut it off, and its workers may draw on."""
+        epochs, self._earlier = self._earlier, range(0)
+        for epoch in epochs:
+            if self._open(epoch) or epoch > epochs.start:  # the first is open
                 iter(self._fetcher)
-            for _ in range(int(self._trainer.num_training_batches)):
+            for _ in itertools.takewhile(lambda index: index < self._trainer.num_training_batches, itertools.count()):
                 if next(self._fetcher, None) is None:
-                    return
+                    break
 
     def __iter__(self) -> "Reader":
         iter(self._fetcher)

@@ -15,7 +15,7 @@ from .client import log
 from .errors import Error
 from .peer import Peer
 from .torch import Sampler
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, has_lasting_workers, trainer_index
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
@@ -165,7 +165,8 @@ class Trainer(transformers.Trainer):
         if not self.args.ignore_data_skip:
             self._bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
         loader, bookmark = self.callback_handler.train_dataloader, self._bookmark
-        for epoch in itertools.count(bookmark.place.epoch if bookmark else 0):
+        start = Place() if not bookmark else bookmark.first if has_lasting_workers(loader) else bookmark.place
+        for epoch in itertools.count(start.epoch):
             if hasattr(loader, "set_epoch"):
                 loader.set_epoch(epoch)
             samples, rows = 0, self._rows_read if bookmark and epoch == self._first_place.epoch else 0

@@ -48,8 +48,9 @@ class Module(Tally, lightning.LightningModule):
         return [optimizer], [{"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 99), "interval": "step"}]
 
 
-def train(peer, folder, steps, resume=None, rows=1, stream=Stream, **options):
+def train(peer, folder, steps, resume=None, rows=1, stream=Stream, workers=0, **options):
     plain = {"optim": "sgd", "learning_rate": 1, "lr_scheduler_type": "constant", "max_grad_norm": 0, "use_cpu": True}
+    plain |= {"dataloader_num_workers": workers, "dataloader_persistent_workers": workers > 0}
     args = transformers.TrainingArguments(
         folder, max_steps=steps, save_steps=2, per_device_train_batch_size=rows, **plain
     )
@@ -259,6 +260,27 @@ def test_a_stream_that_the_global_generators_shuffle_keeps_its_order(swarm_of, t
         assert sorted(weights) == sorted(first(steps))
 
 
+@pytest.mark.parametrize(("framework", "reloads_every"), [("Trainer", 0), ("Lightning", 0), ("Lightning", 2)])
+def test_also_in_workers_that_outlast_an_epoch(swarm_of, tmp_path, framework, reloads_every):
+    class Loading(Module):
+        def train_dataloader(self):
+            return torch.utils.data.DataLoader(Shuffled(), batch_size=6, num_workers=1, persistent_workers=True)
+
+        def forward(self, x):
+            return super().forward(x * 6)
+
+    _, ada = swarm_of(None, "ada")
+    for steps in (3, 5, 7, 8):
+        transformers.set_seed(0)
+        if framework == "Trainer":
+            uses = train(ada, tmp_path, steps, rows=6, stream=Shuffled, workers=1, data_collator=join)
+        else:
+            settings = {"reload_dataloaders_every_n_epochs": reloads_every, **QUIET}
+            lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **settings).fit(module := Loading())
+            uses = module.weight.round().tolist()
+        assert sorted(uses) == sorted(first(6 * steps))
+
+
 SHUFFLES = {
     "torch": torch.randperm,
     "Python": lambda size: random.sample(range(size), size),
@@ -385,6 +407,16 @@ def test_lightnings_short_accumulation_is_a_mean_too(swarm_of):
     swarm, ada = swarm_of(None, "ada")
     assert fit(ada, 2, accumulate_grad_batches=8).model.weight.tolist() == [1 / 8] * 8 + [1 / 4] * 4
     assert [(receipt.weight, receipt.loss) for receipt in swarm.receipts()] == [(8, 3), (4, 3)]
+
+
+def test_an_accumulation_that_lightning_throws_away_weighs_nothing(swarm_of):
+    class Cut(Module):
+        def on_train_batch_start(self, _, index):
+            return -1 if index == 3 else None
+
+    swarm, ada = swarm_of(None, "ada")
+    assert fit(ada, 2, Cut(), accumulate_grad_batches=2).model.weight.tolist() == first(2)
+    assert [(receipt.weight, receipt.loss) for receipt in swarm.receipts()] == [(2, 3)] * 2
 
 
 @pytest.mark.parametrize(("runs", "own", "options"), [(0.5, 0.1, {}), (None, 0.1, {}), (0.5, None, LOCAL)])

@@ -27,6 +27,11 @@ def trainer_index() -> int:
     return int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
 
 
+def has_lasting_workers(loader: object) -> bool:
+    """Their generators go on from epoch to epoch, out of our reach, so a restart skips all the earlier epochs too."""
+    return bool(getattr(loader, "persistent_workers", False))
+
+
 def _folder(peer: Peer) -> Path:
     """A machine's only trainer and its first of several have one number, so they read one stream."""
     is_first = peer.dir.name == "trainer-0" and (peer.dir.parent / SOCKET).exists()
@@ -76,7 +81,7 @@ class Bookmark:
 
     def read(self, epoch: int, loader: Iterable[Any]) -> Iterator[Any]:
         """Gives an epoch's batches, in the order that they first had."""
-        self.open(epoch)
+        self.open(epoch, keeps_all=has_lasting_workers(loader))
         batches, end = iter(loader), object()
         while True:
             with self.generators.lent():
