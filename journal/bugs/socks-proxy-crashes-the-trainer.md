@@ -10,7 +10,7 @@
 
 **Fix.** The trainer says so in a line, with the variables to set.
 
-**Test.** `test_a_proxy_that_cannot_be_used_is_named`.
+**Test.** `test_a_proxy_that_cannot_be_used_is_named` for a trainer that is started by hand, and `TestAScriptFetchesThroughTheMachinesSOCKSProxyExceptOnLoopback` for one under `volunteer`.
 
 **Cost.** A trainer that is started by hand still cannot fetch shards through SOCKS.
 
