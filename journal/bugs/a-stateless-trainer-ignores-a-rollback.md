@@ -1,6 +1,6 @@
 # A trainer that named no state could ignore a rollback
 
-**Fixed.** WRONG
+**Open.** WRONG
 
 **Found by** a review (K34).
 
@@ -8,7 +8,7 @@
 
 **Cause.** [Nobody sees its weights](lost-weights-go-on.md), and one that has reloaded sends the same messages.
 
-**Fix.** In a stage that has rolled back, a hand-in with weight and without a `state` is dropped as `bad_input`, unless its trainer has named one since. Only stages with states roll back, so it can catch up.
+**Fixed in part.** In a stage that has rolled back, a hand-in with weight and without a `state` is dropped as `bad_input`, unless its trainer has named one since. Only stages with states roll back, so it can catch up.
 
 **After a restore.** A trainer was stopped with `lost_history` only if its peer ran through the restore. One that outlived its peer was never told, and went on from the lost averages.
 Now `history` is checked without a `state` too, and `Peer.average` sends that of the last step that it was told.
@@ -17,4 +17,4 @@ Now `history` is checked without a `state` too, and `Peer.average` sends that of
 
 **Cost.** A program that reloaded by itself must now send `state` after a rollback.
 
-**What no fix can reach.** A new process that names no history sends the same messages whether it has loaded the lost weights or the right ones. To refuse both would end every restored run without states.
+**What no fix can reach.** A new process that names no history sends the same messages whether it has loaded the lost weights or the right ones. To refuse both would end every restored run without states. `test_nor_can_a_new_process_that_has_loaded_its_weights` is expected to fail.

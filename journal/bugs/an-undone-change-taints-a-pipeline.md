@@ -7,6 +7,9 @@
 **How it shows.** The weights are checked before an output leaves, and are right again by then. Buffers outside the state are never checked.
 
 **Why it stays.** A pass that changes a weight and puts it back computes what one process would, and is allowed. Only another thread's write, or the hardware's, is a fault, and it leaves the same bits behind.
-torch's version counters were probed as a trace of it. A swap through `.data` moves none, while a sound `Embedding` with `max_norm` moves its own in a pass that changes nothing. So a check of them would miss the one and refuse the other, and none was built. Only a second computation of every pass would find all, at twice the work.
+
+**Tried.** A prototype compared torch's version counters, but for those that a first pass moves. Of five ways to change a model and put it back, it saw only `load_state_dict`. It missed `.data.copy_`, `vector_to_parameters`, and PEFT's `merge_adapter` and `disable_adapter`. And it took a sound layer that clamps its weight for some inputs only for a fault.
+
+**Why no check is enough.** The script's threads share the passes' memory. One that writes just as a pass computes, and puts the bits back before the next check, passes any number of checks, and makes a second computation agree. That would still catch most accidents, at twice the work in every pipeline, and was not built.
 
 **Test.** `test_an_output_of_weights_that_were_changed_and_put_back_is_held` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fixed in part.** Layers are noted as torch puts them together, copies or unpickles them, so a stage knows the model that it was cut from, even once the script has dropped that. A compiled loss notes the parameters that it reads, which are looked up afterwards. Both are now refused by name. A teacher is not (`test_a_teacher_is_no_part_of_the_model`).
 
-**Left.** Without `model=`: a head that was never in one module with the stage. Such a head looks like a teacher that was loaded from a file.
+**Left.** Without `model=`: a head that was never in one module with the stage. Such a head looks like a teacher that was loaded from a file. With one seed the script is even right, as with a fixed random target, and its trainer sees nothing else if the seeds differ. So no trainer can refuse it alone.
 
 **What lost.** To compare such weights between trainers. A loss may use other ones for each microbatch, as with a head for each task, and sound trainers would then be refused.
 

@@ -1,6 +1,6 @@
 # The first trainer picks the values of a new head
 
-**Fixed** where the archive runs the script. Elsewhere it is [in the threat model](../../docs/threat-model.md). SECURITY
+**Open.** WRONG. It takes a hostile key, and is fixed where the archive runs the script. Elsewhere it is [in the threat model](../../docs/threat-model.md).
 
 **Found by** the author of [the fix for adapters](first-trainer-picks-the-adapters.md), by reading. A test then showed it on real processes.
 

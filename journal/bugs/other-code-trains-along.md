@@ -11,6 +11,8 @@
 **Why the rest stays.** `Optimizer` is given gradients, and never a batch or a loss. A gradient of another loss is also that of the right loss on other labels, so no check of it can tell the two apart.
 A digest of `forward`'s source would refuse activation checkpointing and fused kernels, which are each volunteer's own choice.
 
+**Tried.** A prototype compared the kinds of nonlinear kernel in a first pass. It refused four of five equal pairs: SiLU, GELU, attention and a squared error, each fused and by hand. Of five unequal ones it caught only `tanh` for `relu`, and missed a residual, a causal mask, a temperature and a sum for a mean.
+
 **Test.** `test_a_model_that_computes_something_else_is_refused` is expected to fail.
 
 **Cost.** To change such a layer in mid-run takes an edition.

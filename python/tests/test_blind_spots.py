@@ -3,6 +3,7 @@
 import copy
 import pickle
 import shutil
+from pathlib import Path
 
 import pytest
 import safetensors.torch
@@ -199,7 +200,7 @@ def test_values_that_name_no_stage_do_not_count_in_another_unawares(swarm_of, to
                 raise Symptom
 
 
-def test_a_script_that_only_averages_cannot_go_on_from_steps_that_a_restore_has_lost(swarm_of, tmp_path):
+def script_with_a_lost_step(swarm_of, tmp_path):
     swarm, ada = swarm_of(4, "ada")
     script, folder = swarmweave.Peer.attach(ada.dir), swarm._folder(0)
     script.average(torch.ones(4))
@@ -212,10 +213,37 @@ def test_a_script_that_only_averages_cannot_go_on_from_steps_that_a_restore_has_
     daemon.run("restore", backup, dir=folder, address=address)
     swarm._add_coordinator(0)
     assert swarm.add_peer("ada").average(-torch.ones(4)).receipt.step == 2
+    return script
+
+
+def test_a_script_that_only_averages_cannot_go_on_from_steps_that_a_restore_has_lost(swarm_of, tmp_path):
+    script = script_with_a_lost_step(swarm_of, tmp_path)
     with pytest.raises(errors.LostHistory):
         script.average(torch.ones(4))
     assert script.average(torch.ones(4), step=2).tensors.equal(-torch.ones(4))  # it has gone back to a checkpoint
     assert script.average(torch.ones(4)).counted
+
+
+@known_bug("a-stateless-trainer-ignores-a-rollback")
+def test_nor_can_a_new_process_that_has_loaded_its_weights(swarm_of, tmp_path):
+    successor = swarmweave.Peer.attach(script_with_a_lost_step(swarm_of, tmp_path).dir)
+    with pytest.raises(errors.LostHistory):
+        assert successor.average(torch.ones(4), step=3).counted
+        raise Symptom
+
+
+@known_bug("an-unchecked-result-can-be-damaged")
+def test_a_trainer_that_checks_no_sum_reads_no_damaged_result(swarm_of):
+    _, ada = swarm_of(4, "ada")
+    with ada.packed({"values": torch.ones(4)}, 1, None) as values:
+        result = Path(ada.client.call("average", step=1, **values)["result"])
+        true = torch.ones(4).numpy().tobytes()
+        assert result.read_bytes() == true
+        result.chmod(0o600)
+        with result.open("r+b") as disk:
+            disk.write(b"rot!")
+        if result.read_bytes() != true:
+            raise Symptom
 
 
 @known_bug("one-gpus-nan-spoils-a-pipelines-machine")
