@@ -37,8 +37,8 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K31 | fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) |  |
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
-| K34 | fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) |  |
-| K35 | partly fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md); [Around a first step, they still can](../bugs/a-first-move-goes-unnoticed.md) | no test |
+| K34 | partly fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) | `test_nor_can_a_new_process_that_has_loaded_its_weights` |
+| K35 | fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md); [Around a first step, they still could](../bugs/a-first-move-goes-unnoticed.md) |  |
 | K36 | partly fixed | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
 | K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
 | K38 | fixed | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) |  |
@@ -130,7 +130,7 @@ The proofs and later finds that are not fixed.
 | [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
-| [Dropout on a CPU reshuffles a resumed stream's shard](../bugs/dropout-reshuffles-a-resumed-stream.md) | `test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout` |
+| [A trainer that checks no `result_sum` can read a damaged result](../bugs/an-unchecked-result-can-be-damaged.md) | `test_a_trainer_that_checks_no_sum_reads_no_damaged_result` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |

@@ -17,7 +17,7 @@ Models that had not written the code made these checks, on real processes. *D* i
 | P118, P131, P132 | e8499618 | Trials of rewinds, several archives and scheduled exports | **Broken** in six ways, all since fixed |
 | P55, P113, P130, P169 | e8499618 | Seven runs of the ready trainer through editions, rewinds, restores and mishaps | Held: 750 exports are within 1.2e-7 of one process |
 | P103 | e8499618 | 1,226 steps of DiLoCo and a global batch, under faults and upgrades | Held |
-| P104 | e8499618 | 160 runs with kills in mid-epoch, and trials of streams | 144 runs were exact. Six trials **broke** it, all since fixed. [Another is open](../bugs/dropout-reshuffles-a-resumed-stream.md). |
+| P104 | e8499618 | 160 runs with kills in mid-epoch, and trials of streams | 144 runs were exact. Six trials **broke** it, all since fixed. [So was a later one](../bugs/dropout-reshuffles-a-resumed-stream.md). |
 | P108, P119 | 9f9dcf2a | The README's commands | Held |
 | P9, P116, P129, P132 | 8a6d32c0 | Five storms with 86 editions, and trials | Held in the storms. Five trials **broke** them, all since fixed. |
 | P11, P118, P130 | 89cd3624 | Trials of lagging stages, archives and exports | **Broken** in four ways, all since fixed |
