@@ -23,6 +23,11 @@ type passage struct {
 	crews  []*crew.Crew   // by stage
 }
 
+// lacksACrew reports whether the plan has left a stage empty. The step then does not begin, so the plan that fills it can still hold for it.
+func (p *passage) lacksACrew() bool {
+	return slices.ContainsFunc(p.crews, func(c *crew.Crew) bool { return len(c.IDs) == 0 })
+}
+
 // turnPassages has the passages follow a stage that opens a step. All of a pipeline's stages open the same.
 func (s *stage) turnPassages() {
 	if !s.isPipelined() || s.plan == nil {

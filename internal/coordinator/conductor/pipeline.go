@@ -85,7 +85,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 		}
 		stages[i] = s.describeCrew(now, p, plan)
 	}
-	pauses := slices.ContainsFunc(c.stages, func(s *stage) bool { return s.pausesFor(now) != nil })
+	pauses := p.lacksACrew() || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.pausesFor(now) != nil })
 	news = d.Tick(now, stages, !pauses && !controls.Halts(plan) && !c.plans.MayChange(0, step))
 	for _, crew := range p.crews {
 		news = append(news, crew.ClearShowings()...)
@@ -213,7 +213,8 @@ func (s *stage) firstUnpiped() (step uint64) {
 			v := s.volunteers[id]
 			return v == nil || v.hello == nil || p.In(v.last).GetAsked()
 		}
-		if (p.dealer != nil && p.dealer.HasBegun()) || (p.Step <= s.inheritedStep && slices.ContainsFunc(p.crews[s.index].IDs, mayHaveAsked)) {
+		mayHaveBegun := p.Step <= s.inheritedStep && !p.lacksACrew() && slices.ContainsFunc(p.crews[s.index].IDs, mayHaveAsked)
+		if mayHaveBegun || (p.dealer != nil && p.dealer.HasBegun()) {
 			step = p.Step + 1
 		}
 	}
