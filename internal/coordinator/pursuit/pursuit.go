@@ -47,7 +47,7 @@ func (p *Pursuit) Follow(now time.Time, s Sight) bool {
 	isNewLife := s.Life != p.Life
 	isMoved := s.Goal != nil && p.Goal != nil && s.Goal.Stage != p.Goal.Stage
 	if isMoved {
-		p.movedIn = s.Goal.Step + 1
+		p.movedIn, p.respites = s.Goal.Step+1, respites{}
 	}
 	if s.Goal != nil {
 		if isNewLife || isMoved || p.Goal == nil {

@@ -28,7 +28,7 @@ type trail struct {
 	lackedBytes, addedBytes uint64
 }
 
-// respites are those of a peer since it was last a member.
+// respites are those of a peer in one stage, since it was last a member.
 type respites struct {
 	trail      trail
 	open       *respite
