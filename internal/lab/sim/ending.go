@@ -32,6 +32,7 @@ func (w *world) end() {
 		w.judge.stalled()
 		return
 	}
+	w.finished = slices.Clone(trained)
 	trained = slices.DeleteFunc(trained, func(stage uint32) bool { return len(w.crew(stage)) == 0 || w.isBlocked(stage) })
 	if w.archiveComputes() && w.chance(0.3) {
 		w.killAllVolunteers(trained)

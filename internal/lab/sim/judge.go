@@ -143,14 +143,15 @@ func (j *judge) violate(promise Promise, format string, args ...any) {
 // announced checks a conductor's new schedule.
 func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.w.say(t.name, "announces %s", j.w.describeSchedule(s))
-	j.checkReserves(j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}], s)
+	last := j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}]
+	j.checkReserves(last, s)
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
 	j.finestResult[stepKey{s.Stage, s.Step}] = max(s.ResultBits, j.finestResult[stepKey{s.Stage, s.Step}])
 	j.checkRecordIsKept(s)
 	j.summonSeats(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {
-		if (seat.Drop == nil && seat.Guest) || mayOwnThoughDropped(seat) {
+		if (seat.Drop == nil && seat.Guest) || mayOwnThoughDropped(seat) || hasOnlyKeptSlices(last, s, seat) {
 			guests = append(guests, seat.Id)
 		} else if seat.Drop == nil {
 			groups[seat.Id] = seat.Group
@@ -194,6 +195,13 @@ func mayOwnThoughDropped(seat *pb.Seat) bool {
 	default:
 		return false
 	}
+}
+
+// hasOnlyKeptSlices reports whether a reserve has gone, and is still named in the very layout and attempt that it served in.
+func hasOnlyKeptSlices(last, s *pb.Schedule, seat *pb.Seat) bool {
+	isSame := func(a, b *pb.Slice) bool { return proto.Equal(a, b) }
+	return seat.Attends && seat.Drop.GetReason() == pb.Drop_REASON_SILENT && last.GetStep() == s.Step && last.Attempt == s.Attempt &&
+		slices.EqualFunc(last.Slices, s.Slices, isSame)
 }
 
 // checkReserves sees that a dropped seat begins to own only if no member that faults have spared could.

@@ -11,7 +11,6 @@ import (
 
 func TestAPipelinesFirstStepWaitsForAPeerInEachStage(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-first-plan-of-one-aborts-step-one", "the stage had no peers that could train")
 	w := newScripted(Training, stormy, 1, &pb.Settings{Stages: 2, DeadlineMs: 4000, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560}})
 	w.stateBytes = int(w.layout.Bytes())
 	w.after(time.Second, w.openRound)
@@ -33,19 +32,17 @@ func TestAPipelinesFirstStepWaitsForAPeerInEachStage(t *testing.T) {
 func TestStormsCostNoMoreTimeThanTheyMust(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		bug     string
-		seed    uint64
-		story   Story
-		symptom string
+		name  string
+		seed  uint64
+		story Story
 	}{
-		{"a-deserted-lagging-stage-never-ends", 703002446, Archiving, "after its last round opened, the run has not ended"},
-		{"a-pipeline-pauses-for-a-needless-joiner", 706005533, Training.WithTarget().AsHeavy(), "for a joiner that it does not need"},
-		{"a-step-outlasts-its-hard-end-in-a-storm", 700005421, States.WithTarget().AsHeavy(), "step 3 of stage 0 is undecided after"},
-		{"a-replaced-key-is-given-a-slice", 714001083, States.WithTarget().AsHeavy().WithGuard(), "ex-forger must not own"},
+		{"a deserted stage offers its rollback", 703002446, Archiving},
+		{"a mover leaves its respite behind", 706005533, Training.WithTarget().AsHeavy()},
+		{"a new leader shows the wait for the archive", 700005421, States.WithTarget().AsHeavy()},
+		{"a reserve dies after the result is whole", 714001083, States.WithTarget().AsHeavy().WithGuard()},
 	} {
-		t.Run(c.bug, func(t *testing.T) {
+		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			testkit.KnownBug(t, c.bug, c.symptom)
 			if v := Run(c.seed, nil, c.story).Violation; v != nil {
 				t.Error(v)
 			}

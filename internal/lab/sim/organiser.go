@@ -33,12 +33,15 @@ func (w *world) attend(t *term) {
 	if w.confirmRewind(t) || w.now < w.spokeAt+w.deadline() {
 		return
 	}
-	switch losses := t.conductor.Losses(); {
+	isFinished := func(loss *pb.ArchiveGlance_Loss) bool {
+		return slices.ContainsFunc(w.lineOf(loss.At.Stage), func(stage uint32) bool { return slices.Contains(w.finished, stage) })
+	}
+	switch losses := slices.DeleteFunc(t.conductor.Losses(), isFinished); {
 	case w.objectedAt != 0:
 		w.answerObjection(t)
-	case w.isEnding:
 	case len(losses) > 0:
 		w.giveUp(losses)
+	case w.isEnding:
 	case w.now > w.calmAt+2*w.deadline() && w.isHaltHopeless(t):
 		w.say("world", "the organiser calls the edition off")
 		w.controls, w.haltStep = controls.Change{BackTo: new(w.controls.GetEdition().GetNumber())}.After(w.controls), 0

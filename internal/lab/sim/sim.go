@@ -105,6 +105,7 @@ type world struct {
 	archive     *machine // one of them, or nil
 	hasScript   bool     // the archive computes
 	isEnding    bool
+	finished    []uint32 // the stages that have decided the last round
 	byID        map[uint64]*machine
 	ledger      ledger
 	terms       []*term // the conductors that run, oldest first
