@@ -120,7 +120,7 @@ func (s *stage) describeWeightless() string {
 
 // describeHaste names the members of a step without weight, if others were too late for the clock that those started.
 func (s *stage) describeHaste() string {
-	if s.count(func(seat *seat) bool { return seat.absent && seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN }) == 0 {
+	if s.count((*seat).isOutAsAbsent) == 0 {
 		return ""
 	}
 	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: if they were only computing, later steps wait for them",

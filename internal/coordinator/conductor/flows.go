@@ -26,7 +26,9 @@ func (s *stage) route(now time.Time, layout forecast.Layout) {
 	round := s.situation(now).Round
 	s.pacer.Route(round, layout)
 	for i, seat := range s.peers {
+		seat.delivered = max(seat.delivered, seat.sentInVain+seat.arrived())
 		seat.flows, seat.owed = s.pacer.From(i), backlog{}
+		seat.sentInVain = max(0, seat.delivered-seat.arrived())
 	}
 	s.slices, s.mirrors = layout.Slices()
 	s.outlook = round.Forecast(layout)

@@ -17,11 +17,18 @@ import (
 // Nothing tells a hung trainer from one that computes, so its stage keeps its steps for this long at least.
 const longestComputing = 5 * time.Minute
 
+// skip aborts the open step if the stage has to reach a coming plan, and reports whether it did.
+func (s *stage) skip(now time.Time) bool {
+	first := s.plans.Newest().FirstStepIn(s.index)
+	s.skipsTo = min(s.skipsTo, first)
+	return s.plan != nil && s.step < first && (s.skipToPlan(now) || s.skipToSafety(now))
+}
+
 // skipToPlan aborts a step that nobody is left to begin, if a coming plan has somebody who waits to take the stage over.
 // In a pipeline the other stages wait too.
 func (s *stage) skipToPlan(now time.Time) bool {
 	next := s.plans.Newest()
-	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || !s.isAbandoned(now) {
+	if !s.isAbandoned(now) {
 		return false
 	}
 	takesOver := func(id uint64) bool {
@@ -38,8 +45,7 @@ func (s *stage) skipToPlan(now time.Time) bool {
 // death would cost more than the steps do.
 func (s *stage) skipToSafety(now time.Time) bool {
 	next := s.plans.Newest()
-	s.skipsTo = min(s.skipsTo, next.FirstStepIn(s.index))
-	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || controls.Halts(next) || s.started() {
+	if controls.Halts(next) || s.started() {
 		return false
 	}
 	if s.skipsTo <= s.step && s.isExposed(now) {

@@ -55,7 +55,7 @@ func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
 	peer := pacer.Peer{
 		ID: seat.id, Probes: &seat.probes, Group: seat.group, Guest: seat.guest, Works: seat.works(), Active: seat.isActive(),
 		Reachable: seat.address() != "", Aggregates: seat.aggregates(), Sited: seat.site >= 0,
-		Quiet: seat.IsQuiet(now), Unheard: seat.IsUnheard(now), Idle: seat.gone != nil || seat.IsUnheard(now),
+		Quiet: seat.IsQuiet(now), Unheard: seat.IsUnheard(now), Idle: seat.mayBeDead(now),
 		HandedIn: seat.Known(), Holds: seat.holds(), Lagging: seat.download.lagging, Fetching: seat.mayBeFetching(), DueIn: s.deadline,
 		Measured: seat.measured, Auditions: !seat.measured && seat.repose.IsProbed(), Quarantined: seat.quarantined, Sparing: seat.last.GetSparing(),
 		Flush: seat.flush, Part: [2]float64{s.partOf(seat, outbound), s.partOf(seat, inbound)},

@@ -213,8 +213,7 @@ func (s *stage) firstUnpiped() (step uint64) {
 			v := s.volunteers[id]
 			return v == nil || v.hello == nil || p.In(v.last).GetAsked()
 		}
-		mayHaveBegun := p.Step <= s.inheritedStep && !p.lacksACrew() && slices.ContainsFunc(p.crews[s.index].IDs, mayHaveAsked)
-		if mayHaveBegun || (p.dealer != nil && p.dealer.HasBegun()) {
+		if (p.dealer != nil && p.dealer.HasBegun()) || (p.Step <= s.inheritedStep && !p.lacksACrew() && slices.ContainsFunc(p.crews[s.index].IDs, mayHaveAsked)) {
 			step = p.Step + 1
 		}
 	}

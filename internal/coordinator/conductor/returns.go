@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -19,22 +18,12 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	wasWronged := seat.isPresumed() && seat.Known() && !s.wasLateAnyway(now, seat)
-	if wasWronged && s.isInTime(now, seat) {
-		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
-	}
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
 		s.noteHandIn(now, seat)
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}
 	}
 	seat.presumedAt = time.Time{}
-}
-
-// wasLateAnyway reports whether no guess that a seat was gone is why it is late, or guesses could put it off again and again.
-func (s *stage) wasLateAnyway(now time.Time, seat *seat) bool {
-	isOvertime := s.started() && s.elapsed(now) > s.deadline && seat.allowance > 0
-	return isOvertime || (!seat.trailedAt.IsZero() && seat.droppedAt.Sub(seat.trailedAt) < commit.RoundTrips)
 }
 
 // mayReturn is true before the round. In it, a return costs a retry, so that must be cheap, or the drop a mere hiccup.
@@ -115,7 +104,7 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 // would otherwise abort as fast as they open, and no trainer would ever be in time for one again.
 func (s *stage) awaitsWeight(now time.Time) bool {
 	mayCome := func(seat *seat) bool {
-		return seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN && seat.absent && seat.contributes() && seat.absence(now) == nil
+		return seat.isOutAsAbsent() && seat.contributes() && seat.absence(now) == nil
 	}
 	return !s.isPipelined() && s.started() && s.elapsed(now) <= s.deadline && s.isWeightless() && slices.ContainsFunc(s.seats, mayCome)
 }

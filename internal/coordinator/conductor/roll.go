@@ -35,7 +35,7 @@ func (s *stage) callRoll(now time.Time) {
 			s.round.Revoke(seat.index)
 		}
 		why := s.hindrance(now, seat, running)
-		if why.GetReason() == pb.Drop_REASON_SILENT && seat.IsQuiet(now) && !seat.IsUnheard(now) {
+		if why.GetReason() == pb.Drop_REASON_SILENT && seat.isOnlyOverheard(now) {
 			s.awaitReports(now, seat)
 		}
 		switch {
@@ -51,7 +51,7 @@ func (s *stage) callRoll(now time.Time) {
 			s.refuse(now, seat, why)
 		default:
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
-			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
+			seat.gone, seat.flush = why, seat.flush || seat.isOnlyOverheard(now)
 		}
 	}
 }

@@ -60,6 +60,8 @@ type seat struct {
 	appealUntil   time.Time
 	allowance     time.Duration // on top of the deadline: see putOff
 	margin        margin
+	delivered     int       // its parts that had reached any owner when the flows last changed
+	sentInVain    int       // those of them that must go again
 	repairs       bool      // it has until the last call: see countUploads
 	wasHeld       bool      // its parts have waited for an owner
 	owed          backlog   // at the last tick, along these flows
@@ -116,6 +118,14 @@ func (s *seat) follows() bool { return s.guest || s.isHome() }
 func (s *seat) isOutFor(reasons ...pb.Drop_Reason) bool {
 	return slices.Contains(reasons, s.drop.GetReason())
 }
+
+// isOutAsAbsent reports whether the seat is dropped because its trainer has let a deadline pass.
+func (s *seat) isOutAsAbsent() bool { return s.absent && s.isOutFor(pb.Drop_REASON_NO_HAND_IN) }
+
+// isOnlyOverheard reports whether other peers hear it, and the conductor does not.
+func (s *seat) isOnlyOverheard(now time.Time) bool { return s.IsQuiet(now) && !s.IsUnheard(now) }
+
+func (s *seat) mayBeDead(now time.Time) bool { return s.gone != nil || s.IsUnheard(now) }
 
 func (s *seat) isHome() bool { return s.seat == s }
 

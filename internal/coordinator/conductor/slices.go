@@ -88,7 +88,7 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 	}
 	var seats vector.Set
 	for _, seat := range s.seats {
-		if seat.mirrored = seat.mirrored || (s.started() && (seat.gone != nil || seat.IsUnheard(now))); seat.mirrored && seat.isMember() {
+		if seat.mirrored = seat.mirrored || (s.started() && seat.mayBeDead(now)); seat.mirrored && seat.isMember() {
 			seats.Add(seat.index)
 		}
 	}

@@ -185,7 +185,7 @@ func (s *stage) tick(now time.Time) {
 	if !s.isOpen() || s.canWait(now) {
 		return
 	}
-	if s.skipToPlan(now) || s.skipToSafety(now) || s.rollBack(now) || len(s.seats) == 0 {
+	if s.skip(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
 	due := s.isDue(now)

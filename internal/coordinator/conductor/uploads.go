@@ -1,9 +1,11 @@
 package conductor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -22,12 +24,19 @@ func (m *margin) add(by time.Duration) { m.by = min(m.by+by, longestHiccup) }
 
 // A backlog is what a member has yet to deliver, in chunks.
 type backlog struct {
-	parts   int
-	held    int // those of the parts that wait for somebody else
-	known   int // those that a fit owner has said that it lacks
-	all     int // the parts, and the results that share the uplink with them
-	arrived int // the parts that it no longer owes
-	done    int // the parts for the owners that have all of theirs
+	parts int
+	held  int // those of the parts that wait for somebody else
+	known int // those that a fit owner has said that it lacks
+	all   int // the parts, and the results that share the uplink with them
+	done  int // the parts for the owners that have all of theirs
+}
+
+// arrived counts a member's parts that are with their present owners.
+func (s *seat) arrived() (parts int) {
+	for _, f := range s.flows {
+		parts += f.Parts - f.PartsLeft()
+	}
+	return parts
 }
 
 func (s *stage) backlogOf(seat *seat, owns, unfit []bool) (b backlog) {
@@ -38,7 +47,7 @@ func (s *stage) backlogOf(seat *seat, owns, unfit []bool) (b backlog) {
 		} else if f.IsReported() {
 			b.known += f.PartsLeft()
 		}
-		if b.arrived += f.Parts - f.PartsLeft(); owns[f.To] && f.PartsLeft() == 0 && s.peers[f.To].progress != nil {
+		if owns[f.To] && f.PartsLeft() == 0 && s.peers[f.To].progress != nil {
 			b.done += f.Parts
 		}
 	}
@@ -74,9 +83,20 @@ func (s *stage) countUploads(now time.Time) {
 		}
 		seat.wasHeld, seat.owed = seat.wasHeld || owed.held > 0, owed
 		mayCount := !seat.margin.at.IsZero() && (seat.isMember() || seat.isOutFor(pb.Drop_REASON_SILENT))
-		seat.repairs = mayCount && (seat.wasHeld || s.isDisturbed()) && !s.causesRepairs(seat, working) && seat.margin.by >= 0
+		seat.repairs = mayCount && (seat.wasHeld || s.isDisturbed()) && !s.causesRepairs(seat, working) && seat.margin.by >= 0 && !s.straggles(now, seat)
 		s.round.Propose(seat.index, s.terms(seat))
 	}
+}
+
+// straggles reports whether a member has not delivered one vector in all when the reports of the deadline are in, and owes
+// an owner that has proved sound. That is no retry, whatever its margin says: a margin rests on forecasts of who held it up.
+func (s *stage) straggles(now time.Time, seat *seat) bool {
+	owesASoundOwner := func(f *pacer.Flow) bool {
+		return f.PartsLeft() > 0 && s.isSound(now, s.peers[f.To]) && s.canReceive(now, s.peers[f.To])
+	}
+	vector := seat.arrived() + seat.owed.parts
+	isShort := max(seat.delivered, seat.sentInVain+seat.arrived()) < vector && s.legacy.clock == nil // a new leader has missed what went in vain
+	return isShort && s.elapsed(now) > s.deadline+commit.RoundTrips && slices.ContainsFunc(seat.flows, owesASoundOwner)
 }
 
 func (s *stage) updateMargin(now time.Time, seat *seat, owed backlog) {
@@ -87,7 +107,7 @@ func (s *stage) updateMargin(now time.Time, seat *seat, owed backlog) {
 		if owed.known+owed.held < owed.parts {
 			return
 		}
-		parts = max(0, owed.arrived)
+		parts = max(0, seat.arrived())
 	}
 	switch seat.margin.at, seat.margin.arrived = now, 0; {
 	case !seat.isMember():

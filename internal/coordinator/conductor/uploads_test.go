@@ -25,6 +25,24 @@ func TestAMemberThatHasDeliveredItsVectorKeepsItsPlaceThroughALateRepair(t *test
 	}
 }
 
+func TestANewLeaderTakesNoRetryForAStraggler(t *testing.T) {
+	const sound, owner = 3, 2
+	for _, changesLeader := range []bool{false, true} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[sound].address = ""
+		s.play(scriptedDeadline-time.Second, waiting)
+		s.relieve(s.seats[owner])
+		s.play(paceEvery, waiting) // its slices move
+		again := trickling(sound, 24)
+		if s.play(time.Second, again); changesLeader {
+			s.takeOver()
+		}
+		s.play(4*time.Second, again)
+		s.play(time.Second, s.holding)
+		s.checkAllCount()
+	}
+}
+
 func TestAQuickStartSheltersNoMemberThatThenStandsStill(t *testing.T) {
 	const stuck, owner = 3, 2
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)

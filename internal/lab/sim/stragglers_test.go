@@ -43,9 +43,19 @@ func TestNoStragglerIsWaitedForAmidRepairs(t *testing.T) {
 	}
 }
 
-func TestAStragglerGainsNoTimeByAWrongForecast(t *testing.T) {
-	testkit.KnownBug(t, "a-straggler-passes-for-a-repair", "waits for the straggler p2")
-	if broken := straggle(9); broken != nil {
+func TestAStragglerGainsNoTimeByAWrongForecastOrAFailedOwner(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{9, 16, 47, 137, 196} {
+		if broken := straggle(seed); broken != nil {
+			t.Errorf("seed %d fails %v", seed, broken)
+		}
+	}
+}
+
+func TestNoStragglerIsWaitedForInAnySeed(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-straggler-passes-for-a-repair", "waits for the straggler")
+	if broken := straggle(221); broken != nil {
 		t.Error(broken)
 	}
 }
