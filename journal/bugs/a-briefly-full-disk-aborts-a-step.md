@@ -6,6 +6,6 @@
 
 **How it shows.** In `averaging` 880345, one disk is full, and a second is so for 0.17 s. Step 1 aborts 0.13 s into that, which the judge counts as avoidable.
 
-**Cause.** The step seems to abort as soon as no member has room, with no wait for room to come back.
+**Cause.** The step aborts as soon as every member's sync has failed. To wait would not help, as a member never syncs that file again: a second sync can succeed without the bytes. It would have to write a new file, which was not built.
 
 **Test.** Expected to fail: `TestADiskThatIsFullForAMomentAbortsNoStep`.

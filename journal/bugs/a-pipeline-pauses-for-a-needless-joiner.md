@@ -1,11 +1,13 @@
 # A pipeline can pause for a joiner that it does not need
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** the simulator.
 
 **How it shows.** In `training --heavy --target` 706005533, stage 2 pauses before step 5. The judge allows that only after a step that had under three members and left somebody out.
 
-**Cause.** Not traced.
+**Cause.** The joiner had earned its respite in stage 0, and kept it when a plan moved it to stage 2.
 
-**Test.** Expected to fail: `TestStormsCostNoMoreTimeThanTheyMust`.
+**Fix.** A move ends a peer's respites.
+
+**Test.** `TestStormsCostNoMoreTimeThanTheyMust`.

@@ -9,10 +9,24 @@
 **What is fixed.** Its margin was refilled in three ways. New flows began from a guess of what was missing, and the first report's correction counted as arrivals.
 It was acquitted with a slow owner, though it owed sound ones too. And a sound owner lost its slices for it, which acquitted it as well.
 
-**What is left,** in 3 seeds of 100.
-- The forecast wrongly says for some seconds that an owner holds it up, and its margin grows meanwhile (seed 9). To let held arrivals earn nothing was not tried: a sound member would then have no slack for its next report.
-- An owner does fail, and its senders start afresh, a slow one among them (16 and 47).
+A margin also grew while a wrong forecast said that an owner held the member up, and began afresh when an owner failed.
+So 2 s past the deadline, a member is now dropped whatever its margin, if it has delivered less than one vector and owes an owner that has proved sound. Parts that went in vain count as delivered.
+The extra 2 s for a member that was wrongly presumed gone are deleted, as its margin covers that.
 
-In `custody` 706002364, a member that restarted in its round is still waited for 4 s after a change of leader. That was not traced.
+| 200 seeds of `straggle`, about 1,200 rounds | Seeds that wait for a straggler | Aborts | Dropped as slow, with a sound uplink |
+| --- | --- | --- | --- |
+| Before | 5 | 24 | 77 |
+| No forecast counts against an owner with witnesses | 4 | 25 | 76 |
+| The vector is due at the deadline, at any fit owner | 0 | 42 | 123 |
+| It is due 2 s later | 0 | 36 | 101 |
+| **And only at an owner that has proved sound** | 0 | 24 | 78 |
 
-**Tests.** `TestNoStragglerIsWaitedForAmidRepairs`. `TestAStragglerGainsNoTimeByAWrongForecast` is expected to fail.
+The third and fourth rows undercounted: after slices had moved, they forgot some of what had arrived before. With that count, the last had 30 aborts and 95 drops.
+
+**Cost.** One more drop in the last column. Of eight such drops that were traced before the change, most were of peers that got the last result late.
+The vector cannot replace the margin: a member that stands still after one vector would have until the last call.
+
+**What is left.** 1 of 400 seeds (221), and `disks` 600182, in which no disk can be read. Neither was traced.
+A new leader has missed what went in vain, so it goes by margins alone. In `custody` 706002364 one waited 4 s for a member that had restarted.
+
+**Tests.** `TestNoStragglerIsWaitedForAmidRepairs`, `TestAStragglerGainsNoTimeByAWrongForecastOrAFailedOwner`, `TestANewLeaderTakesNoRetryForAStraggler`. `TestNoStragglerIsWaitedForInAnySeed` is expected to fail.

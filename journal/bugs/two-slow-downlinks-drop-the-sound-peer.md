@@ -8,4 +8,4 @@
 
 **Cause.** Not traced. By the leader's log, it loses its slices at the deadline, and must then upload into the slow downlinks.
 
-**Test.** None yet.
+**Test.** Expected to fail: `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep`.

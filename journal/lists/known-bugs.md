@@ -90,7 +90,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K84 | partly fixed | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestAPipelineBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
 | K85 | partly fixed | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | `TestAStagesOnlyTrainerIsStartedAgainIfItHangs` |
 | K86 | fixed | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) |  |
-| K87 | open | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | `TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen` |
+| K87 | refuted | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | |
 | K88 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | `TestTwoSlowSendersCostNoSoundOwnerItsSlices` |
 | K89 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | `TestTwoSlowSendersCostNoSoundOwnerItsSlices` |
 | K90 | fixed | [A lone member waits for a slow archive past the deadline](../bugs/lone-member-waits-past-the-deadline.md) |  |
@@ -134,12 +134,8 @@ The proofs and later finds that are not fixed.
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
-| [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestAStragglerGainsNoTimeByAWrongForecast` |
+| [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
-| [A pipeline's first step can abort while its peers are still joining](../bugs/a-first-plan-of-one-aborts-step-one.md) | `TestAPipelinesFirstStepWaitsForAPeerInEachStage` |
-| [A lagging stage that has lost all its members can keep a run from ending](../bugs/a-deserted-lagging-stage-never-ends.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
-| [A pipeline can pause for a joiner that it does not need](../bugs/a-pipeline-pauses-for-a-needless-joiner.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
-| [A step can stay undecided long after its hard end](../bugs/a-step-outlasts-its-hard-end-in-a-storm.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
-| [A slice can go to a key that may not own](../bugs/a-replaced-key-is-given-a-slice.md) | `TestStormsCostNoMoreTimeThanTheyMust` |
+| [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
