@@ -211,6 +211,8 @@ type Status struct {
 	CountedWeight float64 `json:"counted_weight"`
 	// TrainerAwayS is how long ago a trainer's last call ended, but for status. It is 0 before the first, during one, and after Last.
 	TrainerAwayS float64 `json:"trainer_away_s,omitempty"`
+	// TrainerMissedSteps have committed in its stage since its last call.
+	TrainerMissedSteps uint64 `json:"trainer_missed_steps,omitempty"`
 	// LearningRateFactor is the organiser's for Step, if there is one. It is for local steps.
 	LearningRateFactor float64 `json:"learning_rate_factor,omitempty"`
 	// Paused says that the organiser holds the run before Step, and Stopped that it has ended there.

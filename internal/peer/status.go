@@ -21,7 +21,7 @@ func (p *Peer) status() *trainer.Status {
 	status.PID = os.Getpid()
 	p.showEdition(status, p.state)
 	status.CountedSteps, status.CountedWeight = p.countedSteps, p.countedWeight
-	status.TrainerAwayS = p.attendance.away(time.Now()).Seconds()
+	status.TrainerAwayS, status.TrainerMissedSteps = p.attendance.away(time.Now()).Seconds(), p.attendance.missed
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	if p.stranded {
 		status.Dropped = errStranded.Message
@@ -68,6 +68,14 @@ type attendance struct {
 	open     int
 	endedAt  time.Time
 	hasEnded bool // it has said Last
+	missed   uint64
+}
+
+// note counts no aborted step, which shows nothing of whether others have the state.
+func (a *attendance) note(receipt *pb.Receipt) {
+	if receipt.Aborted == "" {
+		a.missed++
+	}
 }
 
 func (a attendance) away(now time.Time) time.Duration {
@@ -90,6 +98,6 @@ func (p *Peer) attend(request trainer.Request) (over func()) {
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		a.open, a.endedAt = a.open-1, time.Now()
+		a.open, a.endedAt, a.missed = a.open-1, time.Now(), 0
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -26,5 +27,15 @@ func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 		if over(); during != c.during || isAway() != c.after {
 			t.Errorf("it is away during call %d: %v, and after it: %v", i, during, isAway())
 		}
+	}
+}
+
+func TestATrainerMissesOnlyTheCommitsSinceItsLastCall(t *testing.T) {
+	p := isolatedPeer(t)
+	p.attendance.note(&pb.Receipt{})
+	p.attend(trainer.Request{Op: trainer.OpAverage})()
+	p.attendance.note(&pb.Receipt{Aborted: "too few"})
+	if p.attendance.note(&pb.Receipt{}); p.attendance.missed != 1 {
+		t.Errorf("it has missed %d", p.attendance.missed)
 	}
 }

@@ -6,26 +6,31 @@ import (
 	"time"
 )
 
-// A trainer hangs if it makes no call for so long, while its stage decides so many steps. It may only be slow, so the time doubles with each restart.
+// Time alone cannot tell a hang from a long step. But once some steps have committed without a trainer, its state is no only copy.
 const (
-	firstPatience = 30 * time.Minute
 	missedSteps   = 8
+	firstPatience = 30 * time.Minute
 )
 
-var errHung = errors.New("it seems to hang, as it has long made no call while the run has gone on")
+var errHung = errors.New("it has long made no call, while its stage has gone on")
 
-// watchTrainer stops a trainer that hangs.
-func (v Volunteer) watchTrainer(ctx context.Context, stop context.CancelCauseFunc) {
+// trainPastHangs restarts the trainer alone, so the peer stays with its files. It may only be slow, so it gets ever longer.
+func (v Volunteer) trainPastHangs(ctx context.Context) error {
+	for patience := firstPatience; ; patience *= 2 {
+		training, stop := context.WithCancelCause(ctx)
+		go v.watchTrainer(training, patience, stop)
+		err := v.Train(training)
+		if stop(nil); !errors.Is(context.Cause(training), errHung) || ctx.Err() != nil {
+			return err
+		}
+		v.Log.Warn("starting the trainer again", "why", errHung)
+	}
+}
+
+func (v Volunteer) watchTrainer(ctx context.Context, patience time.Duration, stop context.CancelCauseFunc) {
 	const every = 10 * time.Second
-	var stage int
-	var step uint64 // when it last showed life, or had no work
-	for ; ctx.Err() == nil; Sleep(ctx, every) {
-		status, err := v.Status(ctx)
-		switch away := time.Duration(status.TrainerAwayS * float64(time.Second)); {
-		case err != nil || !status.Joined:
-		case away < 2*every || status.Idled != "" || status.Stage != stage || step == 0:
-			stage, step = status.Stage, status.Step
-		case away > v.patience && status.Step >= step+missedSteps:
+	for Sleep(ctx, patience); ctx.Err() == nil; Sleep(ctx, every) { // The peer also counts the last trainer's absence.
+		if status, _ := v.Status(ctx); status.TrainerAwayS > patience.Seconds() && status.TrainerMissedSteps >= missedSteps && status.Idled == "" {
 			stop(errHung)
 		}
 	}

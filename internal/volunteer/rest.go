@@ -48,11 +48,11 @@ func (v Volunteer) watchLimits(ctx context.Context, stop context.CancelCauseFunc
 
 const untilFormat = "Mon 2 Jan 15:04"
 
-func (v Volunteer) tell(why string, until time.Time) (over func()) {
+func (v Volunteer) tell(why string, when time.Time) (over func()) {
 	if v.Resting == nil {
 		return func() {}
 	}
-	v.Resting(why + "; back " + until.Format(untilFormat))
+	v.Resting(why + " " + when.Format(untilFormat))
 	return func() { v.Resting("") }
 }
 
@@ -60,7 +60,7 @@ func (v Volunteer) tell(why string, until time.Time) (over func()) {
 func (v Volunteer) await(ctx context.Context, p pause) bool {
 	if until, why := p(time.Now()); why != "" && ctx.Err() == nil {
 		v.Log.Info(why, "until", until.Format(untilFormat))
-		defer v.tell(why, until)()
+		defer v.tell(why+"; back", until)()
 	}
 	for p.holds() && ctx.Err() == nil {
 		Sleep(ctx, lookEvery)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -77,4 +78,18 @@ func TestARuleInTZIsHeeded(t *testing.T) {
 	if _, err := zoneOf("Asia/Nowhere"); err == nil {
 		t.Error("an unknown zone passes")
 	}
+}
+
+func TestStatusTellsOfAnInstallation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, shown, meanwhile := newMachine(untilInterrupted), "", ""
+		m.Resting = func(why string) { shown = why }
+		m.Prepare = func(context.Context) error {
+			meanwhile = shown
+			return nil
+		}
+		if m.want(t, time.Minute, "trains 0s", "left 1m2s"); !strings.Contains(meanwhile, "setting up") || shown != "" {
+			t.Errorf("it says %q meanwhile, and then %q", meanwhile, shown)
+		}
+	})
 }

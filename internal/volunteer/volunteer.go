@@ -41,8 +41,6 @@ type Volunteer struct {
 	// Resting, unless it is nil, is told why no peer runs and until when, and an empty text when that is over.
 	Resting func(why string)
 	Log     *slog.Logger
-
-	patience time.Duration // with a trainer that makes no call
 }
 
 // A failure is a trainer's, which a new start may mend.
@@ -75,7 +73,6 @@ var errResting = errors.New("the machine's hours or its month's traffic are over
 // Run returns when the trainer has finished, the organiser has stopped the run, ctx ends, or the peer fails.
 func (v Volunteer) Run(ctx context.Context) error {
 	defer v.keepCounting()()
-	v.patience = firstPatience
 	for backoff := firstBackoff; v.await(ctx, v.capEnds); {
 		err := v.prepareAndWork(ctx)
 		failed, isFailure := errors.AsType[failure](err)
@@ -84,11 +81,8 @@ func (v Volunteer) Run(ctx context.Context) error {
 			if failed.counted {
 				backoff = firstBackoff
 			}
-			if errors.Is(failed.error, errHung) {
-				v.patience *= 2
-			}
 			v.Log.Warn("the trainer failed, and will be started again", "error", err, "in", backoff)
-			over := v.tell("waiting after a failure", time.Now().Add(backoff))
+			over := v.tell("waiting after a failure; back", time.Now().Add(backoff))
 			Sleep(ctx, backoff)
 			over()
 			backoff = min(2*backoff, longestBackoff)
@@ -112,6 +106,7 @@ func (v Volunteer) prepare(ctx context.Context) error {
 	working, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go v.watchLimits(working, stop)
+	defer v.tell("setting up the run's code; if its output shows no progress, restart the volunteer; began", time.Now())()
 	err := v.Prepare(working)
 	return cmp.Or(context.Cause(working), err)
 }
@@ -167,11 +162,8 @@ func (v Volunteer) work(ctx context.Context) error {
 // train returns nil unless the trainer has failed by itself, in a run that goes on.
 func (v Volunteer) train(ctx context.Context) error {
 	v.Log.Info("starting the trainer")
-	training, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go v.watchTrainer(training, stop)
-	err := v.Train(training)
-	if err = cmp.Or(context.Cause(training), err); ctx.Err() != nil {
+	err := v.trainPastHangs(ctx)
+	if ctx.Err() != nil {
 		return nil
 	}
 	status, _ := v.Status(ctx) // without one, the run is taken to go on

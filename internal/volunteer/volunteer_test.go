@@ -163,7 +163,8 @@ func TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain(t *testing.T) {
 		"hangs":              func(*trainer.Status) {},
 		"is in a call":       func(s *trainer.Status) { s.TrainerAwayS = 0 },
 		"rests":              func(s *trainer.Status) { s.Idled = "slow" },
-		"has an hour's step": func(s *trainer.Status) { s.Step = 1 + s.Step/60 },
+		"has an hour's step": func(s *trainer.Status) { s.TrainerMissedSteps /= 60 },
+		"sees only aborts":   func(s *trainer.Status) { s.TrainerMissedSteps = 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -175,13 +176,13 @@ func TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain(t *testing.T) {
 				})
 				m.Status = func(context.Context) (trainer.Status, error) {
 					awayS := time.Now().Unix() - calledAt.Load()
-					status := trainer.Status{Joined: true, Step: uint64(1 + awayS/60), TrainerAwayS: float64(awayS)}
+					status := trainer.Status{Joined: true, Step: uint64(1 + awayS/60), TrainerAwayS: float64(awayS), TrainerMissedSteps: uint64(awayS / 60)}
 					change(&status)
 					return status, nil
 				}
 				want := []string{"trains 0s", "left 2h0m0s"}
 				if name == "hangs" {
-					want = slices.Insert(want, 1, "left 30m10s", "trains 30m11s", "left 1h30m21s", "trains 1h30m23s")
+					want = slices.Insert(want, 1, "trains 30m10s", "trains 1h30m20s")
 				}
 				m.want(t, 2*time.Hour, want...)
 			})
