@@ -108,6 +108,8 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 		a.Warning = fmt.Sprintf("The archive is %d steps behind: check its log, its link and its disk.", a.StepsBehind)
 	case !shown.Reachable && a.Whole:
 		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
+	case shown.Trouble.GetLacksBackup():
+		a.Warning = "The archive lacks the weights of the last backup: leave an archive running that has them until this has copied them, or make a new backup."
 	case shown.Exports.GetTrouble() != "":
 		a.Warning = fmt.Sprintf("A scheduled export has failed (%s): see the archive's log.", Printable(shown.Exports.Trouble))
 	}

@@ -26,7 +26,7 @@ func (s *Shelf) sweep(now time.Time) {
 		}
 	}
 	spare := slices.DeleteFunc(s.Results(), func(i *Item) bool {
-		return i.Step > s.keepAfter() || (!s.isOfStage(i) && i.Step > s.floor(i.Stage)) // the conductor may not know that it was ever there
+		return i.Step > s.keepAfter() || s.isHeldBack(i.Step) || (!s.isOfStage(i) && i.Step > s.floor(i.Stage)) // the conductor may not know that it was ever there
 	})
 	for _, item := range slices.Concat(spare, s.spareStates(now)) {
 		if item.Result() == nil || !s.host.Keeps(item) && (s.isReplaced(item) || item.isWrong()) {
@@ -39,7 +39,13 @@ func (s *Shelf) sweep(now time.Time) {
 			onWay[s.Rollbacks().Next(step)] = true
 		}
 	}
-	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool { return at.step < s.keepAfter() && !onWay[at.step] })
+	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool {
+		return at.step < s.keepAfter() && !onWay[at.step] && !s.isHeldBack(at.step)
+	})
+}
+
+func (s *Shelf) isHeldBack(step uint64) bool {
+	return s.advice.HeldBack.GetFromStep() < step && step <= s.advice.HeldBack.GetToStep()
 }
 
 func (s *Shelf) isGivenUp(item *Item) bool {

@@ -18,6 +18,7 @@ func (c *Conductor) orderArchive(id uint64) {
 		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(s.index))
 		advice.BackedUpBefore, advice.InheritedStep = controls.PinBefore(c.controls, uint32(s.index)), s.last.LastInherited()
 		advice.Boundaries = c.controls.GetBoundaries()
+		c.registrar.AdviseBackups(id, c.archives.Standing(id, s.index), s.index, advice)
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)
 	}
@@ -67,6 +68,13 @@ func (c *Conductor) glanceAtStates(now time.Time) *pb.ArchiveGlance {
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, c.registrar.Glance(s.index))
 		glance.Stages[s.index].Objection = cmp.Or(s.objection(), c.registrar.Dispute(s.index))
+		backup, _ := controls.Pins(c.controls, uint32(s.index))
+		for _, archive := range glance.Archives {
+			if c.registrar.LacksBackup(c.archives.Standing(archive.Id, s.index), s.index, backup) {
+				archive.Trouble = pb.ShallowCopy(cmp.Or(archive.Trouble, &pb.DiskTrouble{}))
+				archive.Trouble.LacksBackup = true
+			}
+		}
 	}
 	return glance
 }

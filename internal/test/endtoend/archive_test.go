@@ -7,8 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 )
 
 // addArchive starts one, which is not among the volunteers.
@@ -89,4 +92,24 @@ func TestAnArchiveCopiesFromAnotherWhenNoVolunteerIsLeft(t *testing.T) {
 	second.config.Authority, second.config.Dir = s.token.Authority, first.config.Dir+"-second"
 	s.start(second)
 	s.awaitArchived(second, "checkpoints", 1)
+}
+
+func TestANewArchiveCopiesTheWayToTheLastBackup(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	first, all := s.addArchive(), s.add(2)
+	s.settle()
+	p := s.train(past{{}}, 1, all)
+	s.awaitArchived(first, "checkpoints", 1)
+	backup := controls.Change{BackedUp: map[uint32][2]uint64{0: {1, 3}}}
+	testkit.Check(t, local.PostJSON(s.ctx, filepath.Join(s.founder.Dir, coordinator.SocketName), coordinator.ControlsPath, backup, new(uint64)))
+	for _, step := range []uint64{16, 32, 48} {
+		p = s.train(p, step, all)
+		s.awaitArchived(first, "checkpoints", step)
+	}
+	second := &volunteer{config: s.peerConfig("archive")}
+	second.config.Authority, second.config.Dir = s.token.Authority, first.config.Dir+"-second"
+	s.start(second)
+	s.awaitArchived(second, "checkpoints", 1)
+	s.awaitArchived(second, "steps", 2)
+	s.awaitArchived(second, "steps", 3)
 }
