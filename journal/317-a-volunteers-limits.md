@@ -39,7 +39,7 @@ The kernel's counters, a packet socket and the servers' logs judge it, four time
 | Two large GPUs and a display's | Two trainers, which each saw one large GPU. |
 | Ctrl-C | Exit 0, and no program left. |
 
-The download's excess is 21 Mbit in both windows, so it is one burst: the limiter's half second, and the receive buffers. An earlier run had 76.7 and 33.7, which was [a bug](bugs/a-downloads-buffer-outruns-the-speed-limit.md).
+The download's excess is 21 Mbit in both windows, so it is one burst: the limiter's half second, and the receive buffers. It is [now 28.6 and 24.9](bugs/a-download-begins-with-a-burst.md). An earlier run had 76.7 and 33.7, which was [a bug](bugs/a-downloads-buffer-outruns-the-speed-limit.md).
 The GPUs are a stand-in for `nvidia-smi`. A virtual cable has larger packets than a real one, and so counts fewer headers.
 
 `doctor` foretold 4.23 MB a second, and a minute of the volunteer's training took 3.73.

@@ -38,5 +38,5 @@ This list is from reading the code. *D* is the deadline. The waits inside a roun
 ## Neither
 
 - A stage whose trainers all [hang](bugs/a-hung-script-is-never-restarted.md) before a step looks like one that computes. `status` says `idle`, for how long, and whom it waits for. No bound can be right, as trainers may compute for any time.
-- The launcher waits for the installer, and for the owner's consent, as long as they take. That holds up only its own volunteer.
+- The launcher waits for the installer, and for the owner's consent, as long as they take. That holds up only its own volunteer, and [new code ends an installation](bugs/a-hung-installation-keeps-new-code-out.md).
 - A joiner's `result` [waits for a seat](bugs/a-joiner-fetches-nothing-without-a-seat.md), and so for the open step.

@@ -6,10 +6,11 @@
 
 **How it showed.** `volunteer` restarted only a script that exited, so a machine whose script hung gave nothing more.
 
-**In part fixed.** It restarts one that has made no call for 30 minutes, while its stage has decided eight steps. That time doubles at each such restart, so a script that is only slow gets through.
+**In part fixed.** It restarts one that has made no call for 30 minutes, while its stage has committed eight steps. [Its peer stays](a-timer-makes-a-peer-say-goodbye.md). That time doubles at each such restart, so a script that is only slow gets through.
 A script that has said `last` may take as long as it likes.
 
 **What is left.** With no steps of others to go by, a hang looks like a long step. So a stage's only trainer is left alone, and so are an archive's script, one that has yet to make its first call, and one that hangs with a call open.
+No bound can be right there, as a restart may destroy the only copy of a state. After 30 minutes without a call, the volunteer's `status` says `stalled`, and to kill the script.
 A peer without a trainer can have steps wait until their deadline.
 
 **Tests.** `TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain` and `TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast` pass. `TestAStagesOnlyTrainerIsStartedAgainIfItHangs` is expected to fail.
