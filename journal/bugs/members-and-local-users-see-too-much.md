@@ -8,4 +8,4 @@
 
 **Why it stays.** Members dial each other, and an owner must read the parts that it averages. A secret for the page would break the documented address, and the metrics and health checks on its port, so none was built. `--page off` closes it.
 
-**Test.** `TestThePageIsOnlyForWhoeverCanReadTheRunsFolder` is expected to fail. The rest has none.
+**Tests.** `TestThePageIsOnlyForWhoeverCanReadTheRunsFolder` and `TestAMemberIsToldNoOthersAddress` are expected to fail. Gradients, dials and floods have none.
