@@ -667,7 +667,8 @@ func threeAfterAStep(t *testing.T) (s *swarm, three []ledger.Config, stopTwo, st
 func TestACoordinatorThatHasRunOnCallsTheRollWithTwoThatHaveRebooted(t *testing.T) {
 	s, three, stopTwo, _ := threeAfterAStep(t)
 	stopTwo()
-	testkit.Eventually(t, "no conductor", func() bool { return s.countLines("msg=conducting") == s.countLines("stopped conducting") })
+	// A leader that loses its majority while taking over logs a stop without a start.
+	testkit.Eventually(t, "no conductor", func() bool { return s.countLines("msg=conducting") <= s.countLines("stopped conducting") })
 	s.stopAll(s.volunteers)
 	three[0].MemoryDir, three[1].MemoryDir = t.TempDir(), t.TempDir()
 	s.coordinateAll(three[:2])
