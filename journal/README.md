@@ -240,3 +240,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Tracing the failing seeds with states](380-evidence-at-a-runs-end.md)
 - [380. Who is waited for](381-who-is-waited-for.md)
 - [Readings of the tests that changed after `e8499618`](399-third-readings.md)
+- [A roll call for each era](420-a-roll-call-for-each-era.md)
+- [The whole audit, and 24,000 seeds](449-the-whole-audit-and-a-sweep.md)

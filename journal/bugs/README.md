@@ -13,7 +13,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Two kinds of seed fail with overlap or a bound on the noise](seeds-with-overlap-or-noise-fail.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](a-wiped-stage-waits-for-the-organiser.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
-- [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A sound peer can still be left out of a step](sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
@@ -44,21 +43,19 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
-- [A lagging stage that has lost all its members can keep a run from ending](a-deserted-lagging-stage-never-ends.md)
 - [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)
-- [Around a run's first step, values that name no stage can count in another](a-first-move-goes-unnoticed.md)
-- [A pipeline's first step can abort while its peers are still joining](a-first-plan-of-one-aborts-step-one.md)
-- [A pipeline can pause for a joiner that it does not need](a-pipeline-pauses-for-a-needless-joiner.md)
-- [A slice can go to a key that may not own](a-replaced-key-is-given-a-slice.md)
-- [A step can stay undecided long after its hard end](a-step-outlasts-its-hard-end-in-a-storm.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
 - [In a stage of two, an absurd gradient commits beside a NaN](an-absurd-one-of-two-commits.md)
 - [An honest member whose data changes at once can be suspended](an-honest-leap-can-be-suspended.md)
-- [Dropout on a CPU reshuffles a resumed stream's shard](dropout-reshuffles-a-resumed-stream.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
-- [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](three-trust-a-young-disk.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
 - [After the others' weights of 0 in step 1, a quick key commits alone](weightless-founders-free-a-quick-key.md)
+- [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
+- [A new leader forgets goodbyes](a-new-leader-forgets-goodbyes.md)
+- [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
+- [A trainer that checks no `result_sum` can read a damaged result](an-unchecked-result-can-be-damaged.md)
+- [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
+- [Zeros let an absurd gradient in](zeros-let-an-absurd-gradient-in.md)
 
 ## Assumed, as no fix is possible
 
@@ -205,6 +202,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A peer whose trainer was refused left at once, with steps that the archive lacked](a-refused-leaver-takes-the-last-steps.md)
 - [A tie deleted a save just as its bytes became the checkpoint](a-tie-deletes-a-checkpoints-copy.md)
 - [`--up-to-date` counted a damaged ledger, and receipts were lost](up-to-date-counts-a-damaged-disk.md)
+- [A new archive never copied the last backup's weights](a-new-archive-lacks-the-backups-weights.md)
+- [Three coordinators waited only 10 s for witnesses if one of them was up a minute ago](three-trust-a-young-disk.md)
 
 ## Fixed: wrong answers
 
@@ -447,7 +446,6 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [After a rewind, a replica loads its own wrong save in place of the checkpoint](a-rewind-loads-a-wrong-save.md)
 - [A flipped bit in a configuration was exported](a-rotten-config-is-exported.md)
 - [A second `fit` of one Lightning trainer begins its stream anew](a-second-fit-repeats-a-stream.md)
-- [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
 - [An archive's recurring error that no sketch showed was unseen](an-archives-unsketched-error-is-unseen.md)
 - [After an upgrade or a restore, an export had another edition's configuration](an-export-gets-another-editions-files.md)
 - [An upgraded run took another model and tokenizer](an-upgraded-run-takes-another-model.md)
@@ -483,6 +481,10 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Steps in which one peer has all the microbatches make its slip usual](steps-alone-make-a-slip-usual.md)
 - [`--trust-step` for one missed audit covered a later one](trust-step-covers-a-later-gap.md)
 - [An upgrade reordered a pipeline's later data](upgrade-reorders-a-pipelines-data.md)
+- [Around a run's first step, values that name no stage could count in another](a-first-move-goes-unnoticed.md)
+- [An epoch that ended amid an accumulation shrank Lightning's next step](an-epoch-that-ends-early-shrinks-lightnings-next-step.md)
+- [Dropout on a CPU reshuffled a resumed stream's shard](dropout-reshuffles-a-resumed-stream.md)
+- [With persistent workers, a restart reshuffled a stream](persistent-workers-reshuffle-a-resumed-stream.md)
 
 ## Fixed: security
 
@@ -514,7 +516,6 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [One key could abort every step of a pipeline with a false sketch](false-sketch-aborts-every-step.md)
 - [The first key could claim a stage's recipe for good](first-key-claims-recipe.md)
 - [With `init --weights`, all but the weights of the first state rested on one seat's word](first-optimizer-state-is-believed.md)
-- [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
 - [The first trainer picked the values of new adapters](first-trainer-picks-the-adapters.md)
 - [With `init --weights`, the first seat could start a run from any weights](first-weights-are-not-the-organisers.md)
 - [Any key could replace a stage's first weights, and fix them for good](first-weights-hijack.md)
@@ -734,6 +735,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Owed results filled a tight `--disk-mb`](owed-results-fill-disk-mb.md)
 - [Slow peers that never had a weight kept their votes, and every step aborted](slow-listeners-abort-every-step.md)
 - [`--up-to-date` did nothing](up-to-date-does-nothing.md)
+- [An installation that hung kept all later code out](a-hung-installation-keeps-new-code-out.md)
 
 ## Fixed: other promises
 
@@ -914,6 +916,13 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The schedule stopped exporting once stages were apart](schedule-stops-when-stages-are-apart.md)
 - [Peers that died in earlier steps still vote](the-long-dead-still-vote.md)
 - [Two of the simulator's ends lacked their checkpoint by its own fault](the-simulators-trainer-dropped-a-save.md)
+- [A download began at nearly twice the speed limit](a-download-begins-with-a-burst.md)
+- [A pipeline's first step can abort while its peers are still joining](a-first-plan-of-one-aborts-step-one.md)
+- [A pipeline can pause for a joiner that it does not need](a-pipeline-pauses-for-a-needless-joiner.md)
+- [A step can stay undecided long after its hard end](a-step-outlasts-its-hard-end-in-a-storm.md)
+- [A timer made a peer say goodbye](a-timer-makes-a-peer-say-goodbye.md)
+- [A layer was refused for its spelling](an-equal-layer-is-refused.md)
+- [`status` showed only the best of several archives](status-shows-one-archive-of-several.md)
 
 ## Fixed: tests and scripts
 
@@ -951,3 +960,6 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A key without a seat may be dealt samples](deal-without-a-seat.md)
 - [Some 18,000 seats were thought to fill one write to the ledger](seats-fill-a-write.md)
 - [A run of version 6 cannot be upgraded one machine at a time](upgrade-from-6-waits-for-ever.md)
+- [A lagging stage that has lost all its members can keep a run from ending](a-deserted-lagging-stage-never-ends.md)
+- [A slice can go to a key that may not own](a-replaced-key-is-given-a-slice.md)
+- [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
