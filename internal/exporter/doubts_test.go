@@ -1,6 +1,8 @@
 package exporter_test
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -124,5 +126,31 @@ func TestALostStepIsNotGivenForTheRunsOwnOfThatNumber(t *testing.T) {
 				t.Errorf("at step %d, with the outage %v, it gives %v", a.last.Step, a.outage, err)
 			}
 		}
+	}
+}
+
+func TestDamageHidesNoDoubt(t *testing.T) {
+	for _, hasOwn := range []bool{true, false} {
+		a := newArchive(t)
+		testkit.Check(t, os.MkdirAll(a.Store.Damaged().Snapshots().Dir, 0o700))
+		a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
+		testkit.Must(a.Store.Snapshots().Files()[0].SetAside(a.Store.Damaged().Snapshots().Dir))
+		if hasOwn {
+			a.checkpoint(16)
+		}
+		last := a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 64)
+		refusal := func(missedStep uint64) error {
+			testkit.Check(t, a.Store.SetFooting(0, &pb.Footing{Promised: true, Audited: last, MissedStep: missedStep}))
+			model, verdict, err := exporter.Choose(t.Context(), a.Store, archivestore.Choice{}, a.Ledger)
+			err = cmp.Or(err, exporter.Refusal(model, verdict))
+			model.Close()
+			return err
+		}
+		for _, want := range []string{"--trust-step 48", "add --step 64", "step 32 is damaged"} {
+			if err := refusal(48); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("it says %v, without %q", err, want)
+			}
+		}
+		testkit.Check(t, refusal(0))
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -24,6 +26,7 @@ import (
 const (
 	// A folder has an export's name only while it is whole.
 	unfinished, discarded = ".unfinished", ".discarded"
+	lockFile              = ".lock"
 
 	scriptTakes                         = 2 * time.Minute
 	looksEvery, firstRetry, latestRetry = time.Second, 5 * time.Second, time.Hour
@@ -67,12 +70,40 @@ func (e *Exporter) AwaitScript(awaits bool) { e.awaitsScript.Store(awaits) }
 
 // Run goes on until ctx ends. newestStep changes with the archive's newest model, and is 0 without one.
 func (e *Exporter) Run(ctx context.Context, newestStep func() uint64) {
+	lock := e.awaitFolder(ctx)
+	if lock != nil {
+		defer lock.Close()
+	}
 	var both sync.WaitGroup
 	both.Go(func() {
 		e.repeat(ctx, func() error { return e.Export(ctx, time.Now(), newestStep()) }, func() any { return [3]any{newestStep(), e.awaitsScript.Load(), e.audits()} })
 	})
 	both.Go(func() { e.repeat(ctx, func() error { return e.Deliver(ctx, time.Now()) }, e.lastFolder) })
 	both.Wait()
+}
+
+// awaitFolder keeps other archives out of To, as each would replace and remove what the other writes or publishes.
+// It returns nil if ctx ends, or the folder takes no lock, like many a mounted bucket. A write tells what else is wrong with it.
+func (e *Exporter) awaitFolder(ctx context.Context) *fileutil.LockedFile {
+	for ; ctx.Err() == nil; pause(ctx) {
+		_ = os.MkdirAll(e.To, 0o700)
+		lock, err := fileutil.TryLockFile(filepath.Join(e.To, lockFile), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
+		if !errors.Is(err, fileutil.ErrLocked) {
+			return lock
+		}
+		taken := fmt.Errorf("another archive exports to %s: stop that, or give this one another --export-to", e.To)
+		if e.report.Swap(new(list).report(taken)) == nil {
+			e.Log.Error("no export is made", "error", taken)
+		}
+	}
+	return nil
+}
+
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(looksEvery):
+	}
 }
 
 // audits changes whenever the archive's script has borne a checkpoint out.
@@ -90,7 +121,7 @@ func (e *Exporter) audits() string {
 func (e *Exporter) repeat(ctx context.Context, task func() error, news func() any) {
 	var failedOn any
 	var failedAt time.Time
-	for wait := time.Duration(0); ctx.Err() == nil; {
+	for wait := time.Duration(0); ctx.Err() == nil; pause(ctx) {
 		if on := news(); on != failedOn || time.Since(failedAt) >= wait {
 			if on != failedOn {
 				wait = 0
@@ -101,10 +132,6 @@ func (e *Exporter) repeat(ctx context.Context, task func() error, news func() an
 			} else if ctx.Err() == nil {
 				e.Log.Error("a scheduled export has failed", "error", err, "again_in", wait)
 			}
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(looksEvery):
 		}
 	}
 }

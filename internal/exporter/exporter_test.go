@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
@@ -258,5 +259,28 @@ func TestARewindThatLeavesNoModelEndsThePublishing(t *testing.T) {
 	testkit.Check(t, a.Export(t.Context(), a.now, 32))
 	if testkit.Check(t, a.Deliver(t.Context(), a.now)); !isEnded {
 		t.Error("the command goes on")
+	}
+}
+
+func TestTwoArchivesTakeTurnsAtOneFolderOfExports(t *testing.T) {
+	first, second := newArchive(t), newArchive(t)
+	first.checkpoint(16)
+	second.checkpoint(32)
+	second.To = first.To
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stopFirst := context.WithCancel(t.Context())
+		go first.Exporter.Run(ctx, func() uint64 { return 16 })
+		time.Sleep(3 * time.Second)
+		go second.Exporter.Run(t.Context(), func() uint64 { return 32 })
+		time.Sleep(time.Minute)
+		written := testkit.Must(filepath.Glob(filepath.Join(first.To, "step-*")))
+		if trouble := second.Report().GetTrouble(); len(written) != 1 || !strings.Contains(trouble, "another archive") {
+			t.Errorf("they have written %v, and the second says %q", written, trouble)
+		}
+		stopFirst()
+		time.Sleep(5 * time.Second)
+	})
+	if got := fmt.Sprint(first.published, second.published, second.Report().GetTrouble()); got != "[16] [32]" {
+		t.Errorf("they have published %s", got)
 	}
 }

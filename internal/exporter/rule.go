@@ -103,13 +103,11 @@ func (ask Ledger) choose(ctx context.Context, store archivestore.Store, choice a
 // the command, unless the organiser has named the step.
 func Refusal(model archivestore.Model, verdict Verdict) error {
 	switch {
-	case model.Damage != "":
-		return errors.New(model.Damage)
 	case slices.Contains(verdict.Traces, history.ErrLost):
 		return fmt.Errorf("the archive's newest model is not the run's step %d, but comes from steps that were lost when the run was restored or forced. "+
 			"Start the archive again, and export once `status` names a step", model.Step)
-	case model.Doubted.IsUnaudited():
-		return errors.New(model.Doubted.Offer())
+	case model.PassedOver() != "":
+		return errors.New(model.PassedOver())
 	}
 	return verdict.Objection(model.Snapshots())
 }

@@ -58,15 +58,35 @@ func (r *Record) archive(now time.Time) *Archive {
 	slices.SortStableFunc(all, func(a, b *Archive) int {
 		return cmp.Or(cmp.Compare(warnings(a), warnings(b)), cmp.Compare(a.StepsBehind, b.StepsBehind))
 	})
-	best := all[0]
-	best.Others = all[1:]
-	for _, other := range best.Others {
-		best.Text += fmt.Sprintf(" Archive %s: %s", other.ID, other.Text)
-		if other.Warning != "" {
-			best.Warning = strings.TrimSpace(fmt.Sprintf("%s Archive %s: %s", best.Warning, other.ID, other.Warning))
+	var texts, concerns []string
+	for _, a := range all {
+		if texts = append(texts, r.ofArchive(a.ID, a.Text)); a.Warning != "" {
+			concerns = append(concerns, r.ofArchive(a.ID, a.Warning))
 		}
 	}
+	best := all[0]
+	best.Text, best.Warning, best.Others = strings.Join(texts, " "), strings.Join(concerns, " "), all[1:]
 	return best
+}
+
+// ofArchive says which one is meant, if there are several.
+func (r *Record) ofArchive(id, text string) string {
+	if len(r.glance.Archive.Archives) == 1 {
+		return text
+	}
+	return fmt.Sprintf("Archive %s: %s", id, text)
+}
+
+// awaitedTrust is the last step that was taken without an audit, if an archive has it and yet would not export it. Otherwise it is 0.
+func (r *Record) awaitedTrust(shown *pb.ArchiveGlance_Archive) (step uint64) {
+	for _, at := range shown.Copies {
+		if stages := r.glance.Archive.Stages; int(at.Stage) < len(stages) {
+			if unaudited := stages[at.Stage].UnauditedStep; shown.GetExportStep() < unaudited && unaudited <= at.Step {
+				step = max(step, unaudited)
+			}
+		}
+	}
+	return step
 }
 
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
@@ -93,6 +113,8 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	}
 	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
+	} else if r.awaitedTrust(shown) > 0 {
+		a.Text += " An export needs your word."
 	} else if a.ExportStep != nil && a.ExportedUpTo > *a.ExportStep {
 		a.Text += fmt.Sprintf(" An export would be of step %d, which is also the state after step %d.", *a.ExportStep, a.ExportedUpTo)
 	} else if a.ExportStep != nil {
@@ -134,15 +156,21 @@ func (r *Record) secondsSinceNext(now time.Time, stage int, step uint64) float64
 	return 0
 }
 
-// archiveStrains has what is wrong with the disk of any archive that answers.
+// archiveStrains has what is wrong with the audit or the disk of any archive that answers.
 func (r *Record) archiveStrains() (strains []string) {
 	for _, archive := range r.glance.GetArchive().GetArchives() {
 		trouble := archive.Trouble
 		if archive.Silent {
 			continue
 		}
+		say := func(format string, details ...any) {
+			strains = append(strains, r.ofArchive(identity.FormatID(archive.Id), fmt.Sprintf(format, details...)))
+		}
+		if step := r.awaitedTrust(archive); step > 0 {
+			say("The archive could not audit the steps up to %d, and exports nothing newer. If you trust the volunteers for those, start it with `--trust-step %[1]d`.", step)
+		}
 		if trouble.GetWriteError() != "" {
-			strains = append(strains, fmt.Sprintf("The archive cannot write to its disk, so it copies nothing new (%s): free some space.", trouble.WriteError))
+			say("The archive cannot write to its disk, so it copies nothing new (%s): free some space.", trouble.WriteError)
 		}
 		if trouble.GetDamagedFiles() == 0 {
 			continue
@@ -157,7 +185,7 @@ func (r *Record) archiveStrains() (strains []string) {
 		case trouble.LacksBackup:
 			outlook = "It has no way to the last backup's step: make a new backup, and keep the folder set-aside/damaged until that has succeeded."
 		}
-		strains = append(strains, fmt.Sprintf("The archive's disk has damaged %s. %s", counted(int(trouble.DamagedFiles), "file"), outlook))
+		say("The archive's disk has damaged %s. %s", counted(int(trouble.DamagedFiles), "file"), outlook)
 	}
 	return strains
 }

@@ -18,6 +18,8 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 	stage := func(g *pb.ArchiveGlance_Stage) *pb.ArchiveGlance {
 		return &pb.ArchiveGlance{Stages: []*pb.ArchiveGlance_Stage{g}}
 	}
+	unaudited := copyOf(4, false)
+	unaudited.Stages = []*pb.ArchiveGlance_Stage{{UnauditedStep: 3}}
 	lost := copyOf(2, false)
 	lost.Losses = []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, Awaited: []string{"ada"}, AwaitedCount: 1, Waiver: &pb.Waiver{ToStep: 2, LastStep: 4}}}
 	for _, c := range []struct {
@@ -28,7 +30,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		{stage(&pb.ArchiveGlance_Stage{NewestStep: 2, Disagreeing: []string{"ada", "bo"}, Difference: "w"}), "", "no checkpoint since step 2, as the computations of ada and bo have differed (w)"},
 		{stage(&pb.ArchiveGlance_Stage{Failing: []string{"bo"}}), "", "as bo did not give one in time"},
 		{stage(&pb.ArchiveGlance_Stage{UnauditedStep: 3, IndependentStep: 1, HeldSteps: []uint64{1, 3}}), "", "rests on volunteers. It keeps its own of step 1. If you do not trust them, go back with `swarmweave rewind --to 1`"},
-		{stage(&pb.ArchiveGlance_Stage{UnauditedStep: 3}), "", "start it with `--trust-step 3`"},
+		{unaudited, "An export needs your word.", "start it with `--trust-step 3`"},
 		{stage(&pb.ArchiveGlance_Stage{Objection: &pb.Verdict{Compared: &pb.Snapshot{Step: 3}}}), "", "another state of stage 0 after step 3"},
 		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, AcceptableStep: 4}}}, "", "checkpoint of step 4 since, which nothing can check"},
 		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{Waiver: &pb.Waiver{}, Unread: []string{"ada"}}}}, "", "may still be in files that ada cannot read"},
@@ -76,6 +78,26 @@ func TestASoundArchiveHidesNoOther(t *testing.T) {
 	for _, want := range []string{"01: The archive does not answer", "01: The archive's copy is of step 2", "03: A scheduled export has failed"} {
 		if !strings.Contains(said, want) || o.Archive.Step != 4 {
 			t.Errorf("of step %d it says %q, without %q", o.Archive.Step, said, want)
+		}
+	}
+}
+
+func TestAnArchiveThatExportsNothingIsNamedBesideOneThatDoes(t *testing.T) {
+	record, now, copies := observe.New(&pb.Settings{Stages: 1}), time.Unix(1e9, 0), []*pb.Position{{Step: 64}}
+	record.See(now, &pb.Glance{AgeMs: 1, Stages: []*pb.Glance_Stage{{Step: 65}}, Archive: &pb.ArchiveGlance{
+		Stages: []*pb.ArchiveGlance_Stage{{UnauditedStep: 48}},
+		Archives: []*pb.ArchiveGlance_Archive{
+			{Id: 1, Reachable: true, Copies: copies, ExportStep: new(uint64(16))},
+			{Id: 2, Reachable: true, Copies: copies, ExportStep: new(uint64(64)), Trouble: &pb.DiskTrouble{DamagedFiles: 1}},
+		},
+	}})
+	o := record.Overview(now, nil)
+	said := strings.Join(append(o.Health.Concerns, o.Archive.Text), " ")
+	for want, times := range map[string]int{
+		"01: The archive could not audit": 1, "`--trust-step 48`": 1, "02: The archive's disk": 1, "01: The archive is up": 1, "would be of step 64": 1, "would be of step 16": 0,
+	} {
+		if strings.Count(said, want) != times {
+			t.Errorf("it says %q, and should have %q %d times", said, want, times)
 		}
 	}
 }

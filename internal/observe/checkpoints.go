@@ -135,19 +135,11 @@ func (r *Record) checkpointStrains() (strains []string) {
 				"Add a volunteer or run the script in the archive, or consider `swarmweave revoke`.", index, g.NewestStep, Printable(strings.Join(g.Failing, " and "))))
 		case 0 < g.IndependentStep && g.IndependentStep < g.UnauditedStep && r.lastStep(index) < g.UnauditedStep+newsSteps:
 			strains = append(strains, fmt.Sprintf("The archive could not audit stage %d's checkpoint of step %d, as results that lead to it are gone, so all since rests on volunteers. "+
-				"It keeps its own of step %d. If you do not trust them, %s. If you do, start the archive with `--trust-step %[2]d`, or it exports nothing newer.",
+				"It keeps its own of step %d. If you do not trust them, %s.",
 				index, g.UnauditedStep, g.IndependentStep, r.wayBackTo(g.IndependentStep)))
-		case g.UnauditedStep > 0 && !r.exports(g.UnauditedStep):
-			strains = append(strains, fmt.Sprintf("The archive could not audit stage %d up to step %d, and exports nothing newer. "+
-				"If you trust the volunteers for those steps, start it with `--trust-step %[2]d`.", index, g.UnauditedStep))
 		}
 	}
 	return strains[:min(len(strains), mostStrains)]
-}
-
-// exports reports whether some archive would export a step, or a later one.
-func (r *Record) exports(step uint64) bool {
-	return slices.ContainsFunc(r.glance.GetArchive().GetArchives(), func(a *pb.ArchiveGlance_Archive) bool { return a.GetExportStep() >= step })
 }
 
 // Objections has, by stage, an archive's finding against the volunteers' states, or nil.

@@ -286,8 +286,8 @@ func (m Model) whyNone(all []*State, stages int, choice Choice) error {
 	switch {
 	case m.HasLater:
 		remedy = "--latest takes each stage's newest"
-	case m.Damage != "":
-		remedy = m.Damage
+	case m.PassedOver() != "":
+		remedy = m.PassedOver()
 	case m.Doubted != nil:
 		remedy = m.Doubted.Offer()
 	case choice.Step > 0 && len(all) > 0:
@@ -297,6 +297,18 @@ func (m Model) whyNone(all []*State, stages int, choice Choice) error {
 		return fmt.Errorf("the archive has no checkpoint of step %d, whole and undamaged: %s", choice.Step, remedy)
 	}
 	return errors.New("the archive has no step of which it holds every stage's state, whole and undamaged: " + remedy)
+}
+
+// PassedOver gives every reason why a newer state was not taken that the organiser must act on, or is empty.
+func (m Model) PassedOver() string {
+	var reasons []string
+	if m.Doubted.IsUnaudited() {
+		reasons = append(reasons, m.Doubted.Offer())
+	}
+	if m.Damage != "" {
+		reasons = append(reasons, m.Damage)
+	}
+	return strings.Join(reasons, ". Also, ")
 }
 
 // describeSteps lists those of which every stage has a file.
