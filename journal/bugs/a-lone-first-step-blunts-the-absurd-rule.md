@@ -1,11 +1,13 @@
-# A lone first step blunts the rule for absurd gradients
+# An absurd gradient that makes step 1 alone counts for good
 
 **Open.** WRONG
 
-**Found by** a model testing rounds from outside, on `15e1788d`.
+**Found by** a model testing plain averages from outside.
 
-**How it shows.** With plain averages, a volunteer whose gradients are 1e8 times too large does step 1 alone. Forty steps later it still counts in full beside four sound peers. That happened in 3 runs of 3.
+**How it shows.** The first volunteer's gradients are 1e8 times too large, and it does step 1 alone. Four sound peers join, and 40 steps later it still counts.
 
-**Cause**, by reading. Its own first step sets the scale that it is later held against.
+**Cause.** The first commit sets the usual scale, which never falls.
 
-**Test.** None yet.
+**Left to try.** Nothing has been tried. The scale could be kept only from steps with several members. It must not simply fall, as honest data that is still unlearnt keeps its first size while the others' shrinks.
+
+**Test**, marked as expected to fail: `TestALoneFirstStepDoesNotMakeAnAbsurdNormUsual`.

@@ -1,11 +1,13 @@
-# A new leader forgets goodbyes
+# A new leader forgets the open step's goodbyes
 
-**Open.** MINOR
+**Open.** PROMISE
 
-**Found by** a model testing rounds from outside, on `15e1788d`.
+**Found by** a model testing plain averages from outside.
 
-**How it shows.** Three of five leave politely, and the leader is killed. The next step aborts. That happened in 4 runs of 4.
+**How it shows.** Three of five leave, and the leader is killed within that step. The step aborts, with the leavers as silent voters.
 
-**Cause.** The new leader still counts the leavers as voters.
+**Cause.** A goodbye is only in the leader's memory until the next receipt.
 
-**Test.** None yet.
+**Left to try.** Keep goodbyes in the open round's record, even before the round has begun.
+
+**Test**, marked as expected to fail: `TestGoodbyesOutliveTheirLeader`.

@@ -1,6 +1,6 @@
 # Others' weights of 0 let a quick key, or an absurd gradient, commit alone
 
-**Fixed.** WRONG, but for [a weight of 0 in step 1](weightless-founders-free-a-quick-key.md)
+**Fixed.** WRONG
 
 **Found by** a model testing [a fix for NaNs](most-trainers-nans-abort-a-step.md) from outside.
 
@@ -9,10 +9,10 @@ And beside two weights of 0, a norm of 1e8 committed where 1.4 was usual.
 
 **Causes.** A founder without weight had no vote. Only a hand-in in time showed that a trainer had a weight again, so no hold waited for it. And a lone gradient was its own median.
 
-**Fix.** A late hand-in says whether it had a weight, and one that had gives a weightless member a vote. A voter without weight stands for the stage's usual scale.
+**Fix.** A late hand-in says whether it had a weight, and one that had renews a vote. A voter without weight stands for the stage's usual scale.
 The first try passed the conductor's test and failed on real processes, as a peer left the weight out of a hand-in for a past step.
-Giving every founder a vote, with a weight or not, was taken back: when one of two trainers and a mere helper died, a step aborted.
+[Every founder votes](weightless-founders-free-a-quick-key.md).
 
 **Tests.** `TestOneStepWithoutTheOthersWeightsFreesNoQuickKey`, `TestAbsurd`.
 
-**Cost.** After eight steps without weight, a slow trainer has no vote until it hands one in, and under a new leader until it does so in time, like a newcomer.
+**Cost.** After eight steps without weight, a slow trainer has no vote until it hands one in on time, like a newcomer.

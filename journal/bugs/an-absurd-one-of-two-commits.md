@@ -1,6 +1,6 @@
 # In a stage of two, an absurd gradient commits beside a NaN
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model testing [weights of 0](a-weight-of-zero-frees-a-quick-key.md) from outside.
 
@@ -8,6 +8,8 @@
 
 **Cause.** One of two is half, and a refused input adds nothing to the medians. So the absurd gradient is its own measure. A dead or late partner should do the same.
 
-**Left to try.** Let every voter without a usable hand-in stand for the usual scale.
+**Fix.** Every voter that shows no scale stands for the usual one.
 
-**Test**, marked as expected to fail: `TestAnAbsurdGradientIsLeftOutBesideARefusedOne`.
+**Test.** `TestAnAbsurdGradientIsLeftOutBesideARefusedOne`.
+
+**Cost.** A true rise of over 1,000 times is left out while half of the voters are away.

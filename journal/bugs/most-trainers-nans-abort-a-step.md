@@ -1,4 +1,4 @@
-# A NaN in most trainers' batches holds a step until its deadline, and aborts it
+# A NaN in most trainers' batches aborts a step
 
 **Open.** PROMISE
 
@@ -12,5 +12,7 @@
 
 **Tried, and taken back** (`ef949e9a`). The PyTorch wrapper handed in a weight of 0 after the refusal. A model testing that found [two wrong answers](a-weight-of-zero-frees-a-quick-key.md), which any weight of 0 could cause, and which are fixed.
 The abort stays all the same. NaNs in most batches suggest bad data, and the guard has nothing to compare the last gradient with.
+
+**The wait is fixed.** The step aborts once most voters' inputs have stood refused for 3 s, in which a trainer may bring another: `TestAStepWhoseVotersAreMostlyRefusedDoesNotWaitForItsDeadline`.
 
 **Test.** `test_most_trainers_nans_cost_the_others_no_step`, marked as expected to fail.

@@ -1,11 +1,13 @@
-# Zeros let an absurd gradient in
+# An absurd gradient commits beside gradients of zeros
 
-**Open.** WRONG
+**Fixed.** WRONG
 
-**Found by** a model testing rounds from outside, on `15e1788d`.
+**Found by** a model testing plain averages from outside.
 
-**How it shows.** With plain averages, four of five hand in zeros, and the fifth's norm of 3e9 commits. That happened in 3 runs of 3.
+**How it showed.** Four of five hand in zeros with their usual weight, and one a norm of 3e9, where 32 is usual. It counts in full.
 
-**Cause**, by reading. Vectors of zeros give no scale to hold the fifth against.
+**Cause.** Zeros add nothing to the median, so the absurd gradient was its own measure.
 
-**Test.** None yet.
+**Fix.** A voter with zeros stands for the usual norm, [like any that shows no scale](an-absurd-one-of-two-commits.md), and at the same cost.
+
+**Test.** `TestAnAbsurdGradientIsLeftOutBesideZeros`.

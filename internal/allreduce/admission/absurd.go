@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -74,25 +75,29 @@ func (s Seat) overflows() bool { return !(s.Norm < largestNorm) } // NaN does to
 
 // medians are over all hand-ins, even those of peers that were dropped, so that one rejection never leads to the next.
 // Zeros say nothing of scale. A member that has yet to hand in might bring anything, so it counts as infinite.
-// A voter that has no weight this time stands for the usual scale, or one hand-in could be its own measure.
+// Any other voter that shows no scale stands for the usual one, or one hand-in could be its own measure.
 func (s Stage) medians() (weight, norm float64) { return s.mediansBy(lowerMedian) }
 
 func (s Stage) mediansBy(median func([]float64) float64) (weight, norm float64) {
 	var weights, norms []float64
 	voters, usual := s.voters(), s.Last.GetScale()
 	for _, seat := range s.Seats {
-		switch _, votes := voters[seat.ID]; {
-		case votes && seat.HandedIn && seat.Weight == 0 && usual.GetNorm() > 0:
-			weights, norms = append(weights, usual.Weight), append(norms, usual.Norm)
+		var weight, norm float64
+		switch {
 		case !seat.HandedIn && seat.isMember():
-			weights, norms = append(weights, math.Inf(1)), append(norms, math.Inf(1))
+			weight, norm = math.Inf(1), math.Inf(1)
 		case seat.Weight > 0 && !seat.overflows():
-			if weights = append(weights, seat.Weight); seat.Norm > leastNorm {
-				norms = append(norms, seat.Norm)
+			if weight = seat.Weight; seat.Norm > leastNorm {
+				norm = seat.Norm
 			}
 		}
+		if _, votes := voters[seat.ID]; votes {
+			weight, norm = cmp.Or(weight, usual.GetWeight()), cmp.Or(norm, usual.GetNorm())
+		}
+		weights, norms = append(weights, weight), append(norms, norm)
 	}
-	return median(weights), median(norms)
+	isZero := func(value float64) bool { return value == 0 }
+	return median(slices.DeleteFunc(weights, isZero)), median(slices.DeleteFunc(norms, isZero))
 }
 
 // lowerMedian sides with the smaller half in a tie: to leave out an honest gradient costs a batch, and to take an

@@ -27,8 +27,10 @@ type Seat struct {
 	Weight, Norm float64
 	// LateIn is the last step during which its trainer handed in for an earlier one, or 0.
 	LateIn uint64
-	// IsNoNewcomer says that this hand-in was for step 1, or had a weight where the member's last had none.
-	IsNoNewcomer bool
+	// MissedFirstStep says that this was step 1, so it had a trainer then, though nobody knew.
+	MissedFirstStep bool
+	// IsRefused says that its input was refused, and that its trainer has had time to bring another.
+	IsRefused bool
 	// HasResigned says that it has left, finished, moved or been put out, or rests.
 	HasResigned, HasTrainer, IsSilent bool
 }

@@ -112,13 +112,13 @@ func TestShortfall(t *testing.T) {
 	}
 }
 
-func TestANewcomerStandsInOnlyForAVoterThatIsSilent(t *testing.T) {
+func TestANewcomerStandsInForNoVoter(t *testing.T) {
 	for _, areSilent := range []bool{false, true} {
 		s := keeping(2, pb.Drop_REASON_NO_HAND_IN, withWeights(1, 1, awaited, awaited))
 		s.Last = &pb.Receipt{Scale: &pb.Scale{}, Voters: []*pb.Receipt_Voter{{Id: 2}, {Id: 3}}}
 		s.Seats[3].IsSilent, s.Seats[2].IsSilent = areSilent, areSilent
-		if err := s.Shortfall(); (err == nil) != areSilent {
-			t.Errorf("they are silent: %v, and it gets %v", areSilent, err)
+		if s.Shortfall() == nil {
+			t.Errorf("they are silent: %v, and it commits", areSilent)
 		}
 	}
 }
@@ -174,23 +174,21 @@ func TestPunctualNewcomersOutweighLateVotersAfterOneAbortIfTheyAreAsMany(t *test
 	}
 }
 
-func TestTheDeadOfEarlierStepsAbortNoLaterOne(t *testing.T) {
-	const alive = 4 // in each step the oldest dies, and one comes
-	last := after(withWeights(1, 1, 1, 1), admission.Stage{}).Last
-	for step := 1; step <= 8; step++ {
-		s := withWeights(slices.Repeat([]float64{1}, step+alive)...)
-		for i := range step {
-			s.Seats[i] = admission.Seat{ID: uint64(i), IsSilent: true, Drop: &pb.Drop{Reason: pb.Drop_REASON_SILENT}}
+func TestSilenceEndsAVoteOnlyAtAnAbort(t *testing.T) {
+	last := after(withWeights(1, 1, 1), admission.Stage{}).Last
+	for i, alive := range []int{2, 2, 2, 1, 1} {
+		s := keeping(alive, pb.Drop_REASON_SILENT, withWeights(1, 1, 1))
+		s.Last, last = last, after(admission.Stage{Seats: s.Seats[:alive]}, s).Last
+		for id := alive; id < len(s.Seats); id++ {
+			drop := &pb.Drop{Id: uint64(id), Reason: pb.Drop_REASON_SILENT}
+			s.Seats[id], last.Dropped = admission.Seat{ID: drop.Id, IsSilent: true, Drop: drop}, append(last.Dropped, drop)
 		}
-		if s.Last = last; s.Shortfall() != nil {
-			t.Fatalf("step %d aborts for want of the long dead", step)
+		if last.Step = uint64(i + 1); s.Shortfall() != nil {
+			last.Aborted, last.Members = "so", nil
 		}
-		last = after(admission.Stage{Seats: s.Seats[step:]}, s).Last
-		last.Step = uint64(step)
-		for i := range step {
-			last.Dropped = append(last.Dropped, &pb.Drop{Id: uint64(i), Reason: pb.Drop_REASON_SILENT})
+		if s.NoteVoters(last); (last.Aborted != "") != (last.Step == 4) {
+			t.Errorf("with %d of three alive, the receipt is %v", alive, last)
 		}
-		s.NoteVoters(last)
 	}
 }
 

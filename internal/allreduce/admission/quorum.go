@@ -11,8 +11,8 @@ import (
 // A voter that hands in nothing for so many steps, aborted ones included, is one no longer.
 const votingSteps = 8
 
-// voters has the last step for which each handed in. They are the members with a weight of the stage's last steps, and before
-// any commit the peers with a trainer. Newcomers have no vote while anybody has, or slow ones could stop a sound run.
+// voters has the last step for which each handed in a weight. A peer gets its vote as a member with a weight, or by having a
+// trainer before any commit. Newcomers have none while anybody has, or slow ones could stop a sound run.
 func (s Stage) voters() map[uint64]uint64 {
 	step, enrolled, voters := s.Last.GetStep()+1, map[uint64]uint64{}, map[uint64]uint64{}
 	for _, voter := range s.Last.GetVoters() {
@@ -26,7 +26,7 @@ func (s Stage) voters() map[uint64]uint64 {
 	hopefuls := map[uint64]uint64{}
 	for _, seat := range s.Seats {
 		renewed, votes := enrolled[seat.ID]
-		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.IsNoNewcomer
+		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.MissedFirstStep
 		isFounder := wasThere && !s.wasSilent(seat)
 		if renewed = max(renewed, seat.LateIn); seat.HasResigned {
 			continue
@@ -52,21 +52,16 @@ func (s Stage) wasSilent(seat Seat) bool {
 // A step that falls short should take back whoever returns until its deadline, and abort then.
 func (s Stage) Shortfall() error {
 	voters := s.voters()
-	var members, slow, silent, newcomers int
+	var members, slow int
 	for _, seat := range s.Seats {
 		switch _, votes := voters[seat.ID]; {
 		case votes && seat.isMember():
 			members++
 		case votes && seat.Drop.Reason == pb.Drop_REASON_TOO_SLOW:
 			slow++
-		case votes && seat.IsSilent:
-			silent++
-		case seat.isMember() && seat.Weight > 0:
-			newcomers++
 		}
 	}
-	standIns := min(newcomers, silent) // an abort would only strike those off
-	if standIns+2*members >= len(voters) || s.HasBatch {
+	if 2*members >= len(voters) || s.HasBatch {
 		return nil
 	}
 	advice := fmt.Sprintf("see why the others were dropped. The next step does not wait for peers that are gone, and none waits for one that has been idle for %d", votingSteps)
@@ -76,8 +71,18 @@ func (s Stage) Shortfall() error {
 	return fmt.Errorf("only %d of %d contributors made the deadline, and a step needs half: %s", members, len(voters), advice)
 }
 
-// NoteVoters completes a receipt. An abort strikes off the silent, so that the dead cost one step at most.
-// So does a second step of silence, or the deaths of many steps would add up. The first may be a mere restart.
+// IsMostlyRefused reports whether the step must fall short, whoever else returns.
+func (s Stage) IsMostlyRefused() bool {
+	voters, refused := s.voters(), 0
+	for _, seat := range s.Seats {
+		if _, votes := voters[seat.ID]; votes && seat.IsRefused {
+			refused++
+		}
+	}
+	return 2*refused > len(voters)
+}
+
+// NoteVoters completes a receipt. Only an abort strikes off the silent: silence is no evidence of death, so it may cause no commit.
 // An abort gives its members a vote, as a commit does, or no number of newcomers could outweigh a late majority.
 func (s Stage) NoteVoters(r *pb.Receipt) {
 	voters := s.voters()
@@ -92,7 +97,7 @@ func (s Stage) NoteVoters(r *pb.Receipt) {
 		}
 	}
 	for _, seat := range s.Seats {
-		isDead := seat.IsSilent && (r.Aborted != "" || s.wasSilent(seat))
+		isDead := seat.IsSilent && r.Aborted != ""
 		if step, votes := voters[seat.ID]; votes && !isDead {
 			r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: seat.ID, Step: step})
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -15,12 +16,18 @@ func (s *stage) admission() admission.Stage {
 		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || seat.hasMovedOn() || seat.isOutFor(pb.Drop_REASON_RESTING)
 		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
-			LateIn: seat.lateIn, IsNoNewcomer: (seat.missedStep == 1 && seat.absent) || (seat.abstained && !seat.weightless),
-			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer() && seat.contributes(), IsSilent: isSilent,
+			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1 && seat.absent,
+			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer(), IsSilent: isSilent,
+			IsRefused: seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.hasWaited(),
 		}
 	})
 	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.Pipeline(s.settings, s.plan).GetMicrobatches()
 	return admission.Stage{Seats: seats, Last: s.last, HasBatch: hasBatch}
+}
+
+// hasWaited reports whether a trainer that would follow a refused input with another has had time to.
+func (s *seat) hasWaited() bool {
+	return time.Duration(s.handIn().GetAgeMs())*time.Millisecond > commit.SilentAfter
 }
 
 // screen compares the hand-ins with each other, and reports whether it has left any out.
@@ -35,11 +42,11 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 }
 
 // hasQuorum reports whether the members are enough to commit.
-// If they are not by the deadline, it aborts the step.
+// If they are not by the deadline, or cannot be, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
-	overdue := s.elapsed(now) > s.deadline
-	err := s.admission().Shortfall()
-	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
+	known := s.admission()
+	err := known.Shortfall()
+	if s.lacksQuorum = err != nil; s.lacksQuorum && (s.elapsed(now) > s.deadline || known.IsMostlyRefused()) {
 		s.abort(now, err.Error())
 	}
 	return !s.lacksQuorum

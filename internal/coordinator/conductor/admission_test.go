@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Three of five hand in, and are lost. That one of them later offers a bad input does not make its first one weigh nothing.
@@ -42,5 +43,34 @@ func TestATinyFirstHandInPutsNoPartnerOut(t *testing.T) {
 	s.play(scriptedDeadline, s.holding)
 	if r := s.outcome; !strings.Contains(r.GetAborted(), "no earlier step shows which are right") || r.Scale != nil {
 		t.Errorf("the outcome is %v", r)
+	}
+}
+
+func TestAStepWhoseVotersAreMostlyRefusedDoesNotWaitForItsDeadline(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.peers[1].refused, s.peers[2].refused = "value 7 is NaN", "value 7 is NaN"
+	if s.play(2*time.Second, s.holding); s.outcome != nil {
+		t.Fatalf("no trainer had time for another input: %v", s.outcome)
+	}
+	if s.play(2*time.Second, s.holding); !strings.Contains(s.outcome.GetAborted(), "only 1 of 3") {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestGoodbyesOutliveTheirLeader(t *testing.T) {
+	testkit.KnownBug(t, "a-new-leader-forgets-goodbyes", "only 2 of 5 contributors")
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 5)...)
+	s.play(scriptedDeadline, s.holding)
+	s.config.LastReceipts = []*pb.Receipt{s.nextStep()}
+	for i, p := range s.peers {
+		p.idle, p.leaving = true, i >= 2
+	}
+	s.play(time.Second, s.holding)
+	for i, p := range s.peers {
+		p.idle, p.dead, p.handedInAt = i >= 2, i >= 2, s.now
+	}
+	s.takeOver()
+	if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 {
+		t.Errorf("the step says %q", s.outcome.GetAborted())
 	}
 }

@@ -140,10 +140,7 @@ func (s *stage) nameSome(is func(*seat) bool) string {
 // isDeserted reports whether trainers have waited a while for a step that has no member to start it,
 // as when every input was refused.
 func (s *stage) isDeserted() bool {
-	waits := func(seat *seat) bool {
-		return time.Duration(seat.handIn().GetAgeMs())*time.Millisecond > commit.SilentAfter
-	}
-	return !slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, waits)
+	return !slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, (*seat).hasWaited)
 }
 
 func (s *stage) abort(now time.Time, why string) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const hasty = 1
@@ -140,10 +139,7 @@ func TestAKeyWhoseInputWasRefusedIsNotTakenForHasty(t *testing.T) {
 
 func TestOneStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) { abstainOnce(t, 12) }
 
-func TestAFirstStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) {
-	testkit.KnownBug(t, "weightless-founders-free-a-quick-key", "without the others")
-	abstainOnce(t, 0)
-}
+func TestAFirstStepWithoutTheOthersWeightsFreesNoQuickKey(t *testing.T) { abstainOnce(t, 0) }
 
 func abstainOnce(t *testing.T, before int) {
 	r, commits := newRush(t), 0
@@ -180,6 +176,25 @@ func TestLateHandInsWithoutWeightRenewNoVote(t *testing.T) {
 	for range 30 {
 		if receipt, _ := r.decide(scriptedDeadline * 3 / 2); receipt.Aborted != "" && receipt.Step > 10 { // founders vote for eight steps
 			t.Errorf("step %d aborts, as %s", receipt.Step, receipt.Aborted)
+		}
+	}
+}
+
+func TestALateWeightAfterWeightsOfZeroGivesNoVote(t *testing.T) {
+	r := newRush(t)
+	for range 10 {
+		for i, p := range r.peers {
+			p.weightless, p.idle, p.handedInAt = i != hasty, false, r.now
+		}
+		r.play(scriptedHardEnd, r.holding)
+		r.nextStep()
+	}
+	for _, p := range r.peers {
+		p.weightless = false
+	}
+	for range 12 {
+		if receipt, _ := r.decide(scriptedDeadline + time.Second); receipt.Aborted != "" {
+			t.Fatalf("step %d aborts, as %s", receipt.Step, receipt.Aborted)
 		}
 	}
 }

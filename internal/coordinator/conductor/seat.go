@@ -247,7 +247,6 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 	}
 	if s.Known() && s.stage.started() {
 		s.weightless, s.lateBy = s.Weight() == 0, max(0, s.stage.elapsed(s.handedInAt))
-		s.abstained = s.weightless
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
 	lacksResult := (!s.isActive() || s.download.lagging) && receipt.Aborted == ""

@@ -69,7 +69,6 @@ type volunteer struct {
 	returning     bool          // it was away when the last result was committed
 	pull          float64       // the weight of its last hand-in times its norm
 	hardness      hardness      // of its parts
-	abstained     bool          // its last hand-in that came in time had no weight
 	weightless    bool          // its last weight was 0
 	absent        bool          // it let a deadline pass, and has not handed in on time since
 	disputed      int           // how often it has disputed results, since a step last committed without that

@@ -37,17 +37,11 @@ func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
 		if j.hadWeight(id, r.Stage, step-1) {
 			return true
 		}
-		if j.silenceEndsVote(id, r.Stage, step-1) && j.silences[[2]uint64{id, step - 1}].isPossible {
+		if w.ledger.receipt(int(r.Stage), step-1).GetAborted() != "" && j.silences[[2]uint64{id, step - 1}].isPossible {
 			break
 		}
 	}
 	return false
-}
-
-// silenceEndsVote is true at an abort, and in the second step in a row that a peer is silent in.
-func (j *judge) silenceEndsVote(id uint64, stage uint32, step uint64) bool {
-	l := &j.w.ledger
-	return l.receipt(int(stage), step).GetAborted() != "" || (step > 1 && l.receipt(int(stage), step-1).DropOf(id).GetReason() == pb.Drop_REASON_SILENT)
 }
 
 // hasMovedOn reports whether a peer has been called to another stage, which is ahead of this one.
@@ -85,10 +79,10 @@ func hasResigned(d *pb.Drop) bool {
 	return slices.Contains([]pb.Drop_Reason{pb.Drop_REASON_LEFT, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_WRONG_RECIPE, pb.Drop_REASON_RESTING}, d.GetReason())
 }
 
-// A turnout is a step's voters. A punctual newcomer stands in only for a silent one, which an abort would merely strike off.
-type turnout struct{ present, missing, silent, newcomers int }
+// A turnout is a step's voters.
+type turnout struct{ present, missing int }
 
-func (t turnout) isEnough() bool { return t.present+min(t.newcomers, t.silent) >= t.missing }
+func (t turnout) isEnough() bool { return t.present >= t.missing }
 
 // checkQuorum holds a commit to the best turnout that it can have had. Half of a pipeline's batch will do too, and checkBatch sees to that.
 func (j *judge) checkQuorum(r *pb.Receipt) {
@@ -96,16 +90,11 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 	for _, m := range r.Members {
 		if j.mayVote(m.Id, r) {
 			best.present++
-		} else if m.Weight > 0 {
-			best.newcomers++
 		}
 	}
 	for _, d := range r.Dropped {
-		if hasResigned(d) || !j.surelyVotes(d.Id, r) {
-			continue
-		}
-		if best.missing++; j.silences[[2]uint64{d.Id, r.Step}].isPossible {
-			best.silent++
+		if !hasResigned(d) && j.surelyVotes(d.Id, r) {
+			best.missing++
 		}
 	}
 	if !best.isEnough() && !j.w.isPipelined() {
@@ -113,26 +102,23 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 	}
 }
 
-// checkShortfall sees that such an abort waited for its deadline, and that the worst turnout that it can have had is too little.
+// checkShortfall sees that such an abort waited for its deadline unless most inputs were refused, and that the worst turnout that it can have had is too little.
 // Those whose silence has ended their votes are no excuse, so the dead cannot stop a run.
 func (j *judge) checkShortfall(r *pb.Receipt) {
 	w, last, firstAt := j.w, j.w.ledger.receipt(int(r.Stage), r.Step-1), j.w.now
 	awake := w.awake(r.Stage, r.Step)
 	hasVoters := slices.ContainsFunc(awake, func(id uint64) bool { return j.surelyVotes(id, r) && !hasResigned(r.DropOf(id)) })
 	var worst turnout
+	refused := 0
 	for _, id := range awake {
-		offers := j.offersOf(id, r)
-		isDeadIn := func(in *pb.Receipt) bool { return j.silences[[2]uint64{id, in.Step}].isSure }
-		wasDead := j.silenceEndsVote(id, r.Stage, r.Step-1) && isDeadIn(last) && len(offers) == 0
+		wasDead := last.GetAborted() != "" && j.silences[[2]uint64{id, last.Step}].isSure && len(j.offersOf(id, r)) == 0
 		switch isOut := r.DropOf(id) != nil; {
 		case isOut && !wasDead && (j.mayVote(id, r) || !hasVoters): // where nobody has a vote, all who hand in get one
-			if worst.missing++; isDeadIn(r) {
-				worst.silent++
+			if worst.missing++; r.DropOf(id).Reason == pb.Drop_REASON_BAD_INPUT {
+				refused++
 			}
 		case !isOut && j.surelyVotes(id, r):
 			worst.present++
-		case !isOut && len(offers) > 0 && !slices.ContainsFunc(offers, func(o offer) bool { return o.Weight == 0 }):
-			worst.newcomers++
 		}
 	}
 	for id := range w.byID { // a plan may since have moved the peer that began the round
@@ -140,7 +126,7 @@ func (j *judge) checkShortfall(r *pb.Receipt) {
 			firstAt = min(firstAt, offers[0].at)
 		}
 	}
-	if worst.isEnough() || w.now-firstAt < w.deadline() {
+	if worst.isEnough() || (w.now-firstAt < w.deadline() && refused <= worst.present) {
 		j.violate(enoughWeight, "step %d is aborted after %v, with the turnout %+v: %s", r.Step, w.now-firstAt, worst, r.Aborted)
 	}
 }

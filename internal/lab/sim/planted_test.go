@@ -123,7 +123,7 @@ var plantedBugs = []plantedBug{
 		{"admission/absurd.go", "weightFactor = 1e5", "weightFactor = 1e3"},
 	}},
 	{"a step commits with whoever is left", []edit{
-		{"admission/quorum.go", "if standIns+2*members >= len(voters) ||", "if standIns+2*members >= 0 ||"},
+		{"admission/quorum.go", "if 2*members >= len(voters) ||", "if 2*members >= 0 ||"},
 	}},
 	{"a few voters have a veto", []edit{
 		{"admission/quorum.go", "2*members >= len(voters)", "members >= len(voters)"},

@@ -111,10 +111,12 @@ func (s *swarm) wantSetAside(v *volunteer, weights []byte) {
 // loseSteps has the ledger copied at one step, and taken back to the copy at a later one. Of three peers, one is
 // restarted at once, one is away until the lost steps have been decided again, and one runs on.
 func (s *swarm) loseSteps(copyLedger, goBack func()) {
-	all := s.add(3)
-	prompt, absent, running := all[0], all[1], all[2]
+	all := s.add(2)
 	s.settle()
 	common := s.train(past{{}}, forkStep, all)
+	all = slices.Concat(all, s.add(1)) // as a founder, it would vote
+	s.settle()
+	prompt, absent, running := all[0], all[1], all[2]
 	copyLedger()
 	lost := s.train(common, lostStep, all)
 	absent.stop()
