@@ -12,6 +12,6 @@
 A refused input renews none, or a broken majority would stop the run for good. If no voter is left, those who have handed in vote.
 A pipeline's stage also passes with half of its microbatches, as the survivors may have done all the work.
 
-**What went wrong.** At first newcomers never counted, so a run restored with new volunteers waited a whole deadline for its dead voters: tests of that took 138 to 182 s. A newcomer now offsets a silent voter.
+**What went wrong.** At first newcomers never counted, so a run restored with new volunteers waited a whole deadline for its dead voters: tests of that took 138 to 182 s. To let a newcomer offset a silent voter mended that, but let silence cause commits. So such a run pays one abort, and [a newcomer replaces a silent voter only by a commit](bugs/the-long-dead-still-vote.md).
 
 **Not built.** A vote for newcomers that hand in late would stop a quick key from keeping them out, but slow newcomers could then stop a sound run.

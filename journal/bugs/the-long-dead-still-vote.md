@@ -1,6 +1,6 @@
 # Peers that died in earlier steps still vote
 
-**Assumed.** PROMISE
+**Fixed.** PROMISE
 
 **How it shows.** In the audit's `deaths`, `slow-deaths` and `target-deaths`, up to three of twelve peers die in each step, and are replaced. The sixth such step aborts, with "only 8 of 20 contributors". It costs only time.
 
@@ -10,6 +10,10 @@
 
 **Tried, and taken back** (`2dc6f60f`). Two silent steps ended a vote. But silence is no evidence of death, so a timer lowered the quorum and caused commits. Letting a newcomer stand in for a silent voter did the same, and went with it.
 
-**No fix is possible** that keeps that rule: the dead look like peers that are cut off. One abort is the price, whenever the silent of eight steps outnumber the other voters. A run that is restored with new volunteers pays it too.
+With neither, the three swarms aborted a step again.
 
-**Tests.** `TestSilenceEndsAVoteOnlyAtAnAbort`, `TestANewcomerStandsInForNoVoter`.
+**Fix.** A commit strikes off one silent voter for each voter that it gains. So the quorum never falls through silence, and does not grow while the dead are replaced.
+
+**Tests.** `TestTheDeadOfEarlierStepsAbortNoLaterOne`, `TestANewVoterReplacesOneThatIsSilentAndNoOther`, `TestSilenceAloneEndsAVoteOnlyAtAnAbort`, `TestANewcomerStandsInForNoVoter`.
+
+**Cost.** One step aborts at its deadline if over half of the voters fall silent within eight steps and are not replaced, or are replaced all at once, as in a run that is restored with new volunteers.

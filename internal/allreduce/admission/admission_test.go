@@ -174,7 +174,40 @@ func TestPunctualNewcomersOutweighLateVotersAfterOneAbortIfTheyAreAsMany(t *test
 	}
 }
 
-func TestSilenceEndsAVoteOnlyAtAnAbort(t *testing.T) {
+func TestTheDeadOfEarlierStepsAbortNoLaterOne(t *testing.T) {
+	const alive = 4 // in each step the oldest dies, and one comes
+	last := after(withWeights(1, 1, 1, 1), admission.Stage{}).Last
+	for step := 1; step <= 8; step++ {
+		s := withWeights(slices.Repeat([]float64{1}, step+alive)...)
+		for i := range step {
+			s.Seats[i] = admission.Seat{ID: uint64(i), IsSilent: true, Drop: &pb.Drop{Reason: pb.Drop_REASON_SILENT}}
+		}
+		if s.Last = last; s.Shortfall() != nil {
+			t.Fatalf("step %d aborts for want of the long dead", step)
+		}
+		last = after(admission.Stage{Seats: s.Seats[step:]}, s).Last
+		last.Step = uint64(step)
+		for i := range step {
+			last.Dropped = append(last.Dropped, &pb.Drop{Id: uint64(i), Reason: pb.Drop_REASON_SILENT})
+		}
+		s.NoteVoters(last)
+	}
+}
+
+func TestANewVoterReplacesOneThatIsSilentAndNoOther(t *testing.T) {
+	for silent, want := range []int{3, 2, 2, 2} {
+		s := after(withWeights(0, 1, 1, 1, 1, 1, 1), keeping(4, pb.Drop_REASON_NO_HAND_IN, withWeights(1, 1, 1, 1, awaited, awaited, awaited)))
+		for i := range silent {
+			s.Seats[4+i].IsSilent = true
+		}
+		r := after(withWeights(1, 1, 1, 1), s).Last
+		if s.NoteVoters(r); len(r.Voters) != want {
+			t.Errorf("with %d of three missing voters silent, %v are left", silent, r.Voters)
+		}
+	}
+}
+
+func TestSilenceAloneEndsAVoteOnlyAtAnAbort(t *testing.T) {
 	last := after(withWeights(1, 1, 1), admission.Stage{}).Last
 	for i, alive := range []int{2, 2, 2, 1, 1} {
 		s := keeping(alive, pb.Drop_REASON_SILENT, withWeights(1, 1, 1))

@@ -82,23 +82,29 @@ func (s Stage) IsMostlyRefused() bool {
 	return 2*refused > len(voters)
 }
 
-// NoteVoters completes a receipt. Only an abort strikes off the silent: silence is no evidence of death, so it may cause no commit.
+// NoteVoters completes a receipt. Silence is no evidence of death, so only an abort lets it lower the quorum. A commit strikes off
+// one silent voter for each that it gains, or the deaths of eight steps would add up in a stage that has replaced them all.
 // An abort gives its members a vote, as a commit does, or no number of newcomers could outweigh a late majority.
 func (s Stage) NoteVoters(r *pb.Receipt) {
 	voters := s.voters()
+	before := len(voters)
 	for _, seat := range s.Seats {
 		if seat.isMember() && seat.Weight > 0 && !seat.HasResigned {
 			voters[seat.ID] = r.Step
 		}
 	}
+	gained := len(voters) - before
 	for _, member := range r.Members {
 		if member.Weight > 0 {
 			delete(voters, member.Id) // it is listed already
 		}
 	}
 	for _, seat := range s.Seats {
-		isDead := seat.IsSilent && r.Aborted != ""
-		if step, votes := voters[seat.ID]; votes && !isDead {
+		switch step, votes := voters[seat.ID]; {
+		case !votes:
+		case seat.IsSilent && (r.Aborted != "" || gained > 0):
+			gained--
+		default:
 			r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: seat.ID, Step: step})
 		}
 	}

@@ -37,11 +37,17 @@ func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
 		if j.hadWeight(id, r.Stage, step-1) {
 			return true
 		}
-		if w.ledger.receipt(int(r.Stage), step-1).GetAborted() != "" && j.silences[[2]uint64{id, step - 1}].isPossible {
+		if j.silences[[2]uint64{id, step - 1}].isPossible && j.mayStrikeOff(w.ledger.receipt(int(r.Stage), step-1)) {
 			break
 		}
 	}
 	return false
+}
+
+// mayStrikeOff is true of an abort, and of a commit that may have gained a voter: a weight that the step before did not have.
+func (j *judge) mayStrikeOff(r *pb.Receipt) bool {
+	isNew := func(m *pb.Receipt_Member) bool { return m.Weight > 0 && !j.hadWeight(m.Id, r.Stage, r.Step-1) }
+	return r.GetAborted() != "" || slices.ContainsFunc(r.GetMembers(), isNew)
 }
 
 // hasMovedOn reports whether a peer has been called to another stage, which is ahead of this one.
