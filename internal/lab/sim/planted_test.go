@@ -129,7 +129,7 @@ var plantedBugs = []plantedBug{
 		{"admission/quorum.go", "2*members >= len(voters)", "members >= len(voters)"},
 	}},
 	{"the dead are waited for in every step", []edit{
-		{"admission/quorum.go", "isDead := seat.IsSilent", "isDead := false"},
+		{"admission/quorum.go", "case seat.IsSilent &&", "case false &&"},
 	}},
 	{"a hiccup counts as a death", []edit{
 		{"commit/detector.go", "now.Sub(d.SparedAt)) > SilentAfter", "now.Sub(d.SparedAt)) > QuietAfter"},
