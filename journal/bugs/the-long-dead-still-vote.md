@@ -12,7 +12,7 @@
 
 With neither, the three swarms aborted a step again.
 
-**Fix.** A commit strikes off one silent voter for each voter that it gains. So the quorum never falls through silence, and does not grow while the dead are replaced.
+**Fix.** A commit strikes off one silent voter for each voter that it gains. So the quorum never falls through silence, and does not grow while the dead are replaced. The three swarms and `noise-deaths` abort nothing.
 
 **Tests.** `TestTheDeadOfEarlierStepsAbortNoLaterOne`, `TestANewVoterReplacesOneThatIsSilentAndNoOther`, `TestSilenceAloneEndsAVoteOnlyAtAnAbort`, `TestANewcomerStandsInForNoVoter`.
 

@@ -135,7 +135,9 @@ The proofs and later finds that are not fixed.
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
-| [A NaN in most trainers' batches holds a step until its deadline, and aborts it](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
+| [A new leader forgets the open step's goodbyes](../bugs/a-new-leader-forgets-goodbyes.md) | `TestGoodbyesOutliveTheirLeader` |
+| [An absurd gradient that makes step 1 alone counts for good](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) | `TestALoneFirstStepDoesNotMakeAnAbsurdNormUsual` |
+| [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |

@@ -8,7 +8,7 @@ Models that had not written the code made these checks, on real processes. *D* i
 | --- | --- | --- | --- |
 | P1 to P4, P8, P10, P11, P18, P19, P22, P23, P35, P41 to P43, P45, P50 to P57, P60, P64, P69, P159 | 15e1788d | 27 storms, with 3,577 faults, 12,118 rounds, 11,077 averages recomputed and 3,516 pipeline steps | Held. 300 pipeline steps aborted. |
 | P5, P6, P12, P27 | 15e1788d | Those storms | **Broken:** 102 rounds passed the deadline, 24 by over 2 s. 48 aborts and 6 commits on too few disks were not fully traced. |
-| P30 | 15e1788d | Trials of absurd gradients | **Broken** [after a lone first step](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) and [beside zeros](../bugs/zeros-let-an-absurd-gradient-in.md) |
+| P30 | 15e1788d | Trials of absurd gradients | **Broken** [after a lone first step](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) and [beside zeros](../bugs/zeros-let-an-absurd-gradient-in.md), which is since fixed. |
 | P56, P62, P71, P130, P132, P134, P135 | 15e1788d | Two storms of an hour on tmpfs, with 13,958 commits, 969 exports, 27 restores, 75 rewinds and 1,191 damaged files; trials | The storms lost nothing, but **failed** as an archive refused five exports. A replaced archive **lost** a backup's weights, which is since fixed. |
 | P140 | 15e1788d | Upgrades from all four older builds | Held |
 | P93, P97, P103, P104, P123 | 15e1788d | Eight runs with 114 faults and 1,552 commits, and trials | Held in the runs. Two trials **broke** P104, and both are fixed. |
