@@ -11,6 +11,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -230,6 +231,26 @@ func TestALaggingStageWhoseTrainersKeepTheirPaceSkipsNoStep(t *testing.T) {
 				break
 			}
 			decide(1)
+		}
+	}
+}
+
+// The stage has borrowed its owners until this step, from which a plan gives it one that is still busy elsewhere.
+func TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan(t *testing.T) {
+	testkit.KnownBug(t, "a-mover-cannot-own-for-its-new-stage", "nobody owns in the new stage")
+	const mover, other = 2, 3
+	p := newParade([]uint64{34, 49}, []uint64{1, mover, other}, []uint64{4, 5})
+	for _, id := range []uint64{1, 4, 5} {
+		p.reports[id].Address = ""
+	}
+	p.movesAt(50, 6*time.Second, []uint64{1, other}, []uint64{mover, 4, 5})
+	p.pass(t, time.Second)
+	p.silence(other)
+	p.handsIn = func(id uint64) bool { return id >= 4 }
+	p.pass(t, 5*time.Second)
+	for i, name := range []string{"old", "new"} {
+		if !slices.ContainsFunc(p.Glance(p.now).Stages[i].Slices, func(s *pb.Slice) bool { return s.Owner == mover }) {
+			t.Errorf("nobody owns in the %s stage", name)
 		}
 	}
 }

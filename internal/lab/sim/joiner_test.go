@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -103,8 +104,8 @@ func TestAJoinerOnATrickleGetsInHoweverManyHoldTheState(t *testing.T) {
 	}
 }
 
-// enterPipeline gives each of two stages with overlap a founder whose uplink a step's microbatches fill, and then a fast joiner.
-func enterPipeline(t *testing.T, resultS float64, deadline time.Duration) (e entry) {
+// enterPipeline gives each of two stages with overlap founders whose uplinks a step's microbatches fill, and then a fast joiner.
+func enterPipeline(t *testing.T, founders int, resultS float64, deadline, within time.Duration) (e entry) {
 	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 8192, Overlap: true}
 	w := newScripted(Training, stormy, 0, &pb.Settings{Stages: 2, DeadlineMs: uint32(deadline.Milliseconds()), Values: 24576, Pipeline: pipeline})
 	w.stateBytes, w.judge.disturbances = int(w.layout.Bytes()), []span{{0, w.calmAt}}
@@ -116,20 +117,22 @@ func enterPipeline(t *testing.T, resultS float64, deadline time.Duration) (e ent
 			m.boot()
 		}
 	}
-	startTwo(resultS)
+	for range founders {
+		startTwo(resultS)
+	}
+	isJoiner := func(m *pb.Receipt_Member) bool { return slices.Index(w.machines, w.byID[m.Id]) >= 2*founders }
 	w.after(time.Second, w.openRound)
 	w.after(20*time.Second, func() { startTwo(0.1) })
-	for w.now < 5*time.Minute && !e.counted {
+	for w.now < within && !e.counted {
 		if broken := w.play(w.now + time.Second); broken != nil {
 			t.Fatal(broken)
 		}
 		last := w.ledger.receipt(0, w.ledger.openStep(0)-1)
-		e.counted, e.advised = len(last.GetMembers()) > 1, 0
+		e.counted, e.advised = slices.ContainsFunc(last.GetMembers(), isJoiner), 0
 		for _, drop := range last.GetDropped() {
 			e.advised = time.Duration(drop.DeadlineNeededMs) * time.Millisecond
 		}
 	}
-	t.Logf("with a deadline of %v, it is %+v after %v", deadline, e, w.now)
 	return e
 }
 
@@ -138,10 +141,19 @@ func TestFastJoinersBesideALoneSlowMemberGetIn(t *testing.T) {
 	for _, resultS := range []float64{1, 2, 3, 4, 5} {
 		t.Run(fmt.Sprint(resultS), func(t *testing.T) {
 			t.Parallel()
-			if e := enterPipeline(t, resultS, 6*time.Second); !e.counted {
+			if e := enterPipeline(t, 1, resultS, 6*time.Second, 5*time.Minute); !e.counted {
 				t.Errorf("it ends as %+v", e)
 			}
 		})
+	}
+}
+
+// Beside one such member they are in after 90 s at most.
+func TestFastJoinersBesideThreeSlowMembersGetInAsSoon(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "fast-joiners-trail-three-slow-members", "no joiner has counted")
+	if e := enterPipeline(t, 3, 3, 6*time.Second, 2*time.Minute); !e.counted {
+		t.Error("no joiner has counted")
 	}
 }
 

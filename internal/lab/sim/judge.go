@@ -75,6 +75,7 @@ type judge struct {
 	woken        map[stepKey][]uint64
 	silences     map[[2]uint64]silence  // by peer and step
 	deliveries   map[[2]uint64]delivery // likewise
+	wasWhole     map[stepKey]bool       // on some peer
 
 	archiveOf  [mostStages]uint64 // the archive that last said that it has a copy of the stage, or 0
 	archivedBy map[stepKey]uint64 // the same, when a round ended
@@ -122,7 +123,7 @@ func newJudge(w *world) judge {
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
-		waitedUntil: map[uint64]time.Duration{}, deliveries: map[[2]uint64]delivery{},
+		waitedUntil: map[uint64]time.Duration{}, deliveries: map[[2]uint64]delivery{}, wasWhole: map[stepKey]bool{},
 		casebook: casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
 	}
 }
@@ -151,7 +152,7 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.summonSeats(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {
-		if (seat.Drop == nil && seat.Guest) || mayOwnThoughDropped(seat) || hasOnlyKeptSlices(last, s, seat) {
+		if (seat.Drop == nil && seat.Guest) || mayOwnThoughDropped(seat) || j.hasOnlyKeptSlices(last, s, seat) {
 			guests = append(guests, seat.Id)
 		} else if seat.Drop == nil {
 			groups[seat.Id] = seat.Group
@@ -197,11 +198,13 @@ func mayOwnThoughDropped(seat *pb.Seat) bool {
 	}
 }
 
-// hasOnlyKeptSlices reports whether a reserve has gone, and is still named in the very layout and attempt that it served in.
-func hasOnlyKeptSlices(last, s *pb.Schedule, seat *pb.Seat) bool {
+// hasOnlyKeptSlices reports whether a reserve has gone after the result was whole, and is still named in the very layout
+// and attempt that it served in.
+func (j *judge) hasOnlyKeptSlices(last, s *pb.Schedule, seat *pb.Seat) bool {
+	wasReserve := func(was *pb.Seat) bool { return was.Id == seat.Id && was.Drop != nil }
 	isSame := func(a, b *pb.Slice) bool { return proto.Equal(a, b) }
 	return seat.Attends && seat.Drop.GetReason() == pb.Drop_REASON_SILENT && last.GetStep() == s.Step && last.Attempt == s.Attempt &&
-		slices.EqualFunc(last.Slices, s.Slices, isSame)
+		slices.EqualFunc(last.Slices, s.Slices, isSame) && slices.ContainsFunc(last.Seats, wasReserve) && j.wasWhole[stepKey{s.Stage, s.Step}]
 }
 
 // checkReserves sees that a dropped seat begins to own only if no member that faults have spared could.

@@ -288,6 +288,8 @@ func (p *peer) settle() {
 	if result := p.member.Holding(); result != p.holding {
 		if p.holding = result; result != nil {
 			p.w.say(p.name, "holds a whole result")
+			s := p.member.Schedule()
+			p.w.judge.wasWhole[stepKey{s.GetStage(), s.GetStep()}] = true
 			p.w.strikeAt(holdingResult)
 		}
 		p.ring()

@@ -3,6 +3,7 @@ package endtoend_test
 import (
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
@@ -68,10 +69,13 @@ func TestStepsAbortIfEveryUplinkMissesTheDeadline(t *testing.T) {
 	all := s.add(4, func(c *peer.Config) { c.UpLimit = 40e3 }) // a vector takes 5 s
 	s.settle()
 	for step := uint64(1); step <= 2; step++ {
-		var handIns []*handIn
-		for _, v := range all {
-			handIns = append(handIns, s.handIn(v, step, gradient(), 1))
+		// One after another, the last could miss the deadline on a busy machine, and be dropped for that.
+		handIns := make([]*handIn, len(all))
+		var handing sync.WaitGroup
+		for i, v := range all {
+			handing.Go(func() { handIns[i] = s.handIn(v, step, gradient(), 1) })
 		}
+		handing.Wait()
 		for _, h := range handIns {
 			s.wantRefusal(h, trainer.CodeAborted, "a step needs half", "`swarmweave status` says what would do")
 		}

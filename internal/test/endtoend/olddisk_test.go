@@ -23,6 +23,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -667,8 +668,10 @@ func threeAfterAStep(t *testing.T) (s *swarm, three []ledger.Config, stopTwo, st
 func TestACoordinatorThatHasRunOnCallsTheRollWithTwoThatHaveRebooted(t *testing.T) {
 	s, three, stopTwo, _ := threeAfterAStep(t)
 	stopTwo()
-	// A leader that loses its majority while taking over logs a stop without a start.
-	testkit.Eventually(t, "no conductor", func() bool { return s.countLines("msg=conducting") <= s.countLines("stopped conducting") })
+	testkit.Eventually(t, "no conductor", func() bool {
+		var status coordinator.Status
+		return local.GetJSON(s.ctx, filepath.Join(three[2].Dir, coordinator.SocketName), "/status", &status) == nil && !status.Leading
+	})
 	s.stopAll(s.volunteers)
 	three[0].MemoryDir, three[1].MemoryDir = t.TempDir(), t.TempDir()
 	s.coordinateAll(three[:2])

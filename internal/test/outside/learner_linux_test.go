@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
@@ -148,21 +150,34 @@ func (s *swarm) train(steps int, all ...*learner) {
 		for _, l := range slices.Backward(all) { // a newcomer first, as no step waits for it
 			replies[l] = s.handIn(l.volunteer)
 		}
-		s.step++
-		var decided *trainer.Receipt
-		for l, await := range replies {
-			reply, err := await()
-			if reply.Receipt != nil {
-				decided = reply.Receipt
+		var decided atomic.Pointer[trainer.Receipt]
+		together(all, func(l *learner) {
+			reply, err := s.awaitOutcome(l, replies[l])
+			if decided.CompareAndSwap(nil, reply.Receipt); err != nil {
+				return
 			}
-			if err == nil {
-				testkit.Check(s, l.heed(s.ctx, reply))
+			if err := l.heed(s.ctx, reply); err != nil {
+				s.Errorf("%s cannot save: %v", l.name, err)
 			}
-		}
-		if decided == nil {
+		})
+		if s.step++; decided.Load() == nil {
 			s.Fatalf("nobody has the receipt of step %d", s.step)
 		}
-		s.noteTruth(decided, all)
+		s.noteTruth(decided.Load(), all)
+	}
+}
+
+// awaitOutcome hands in again for a learner whose state has come into doubt since it caught up, as the others wait for it.
+func (s *swarm) awaitOutcome(l *learner, await func() (trainer.Reply, error)) (trainer.Reply, error) {
+	for {
+		reply, err := await()
+		if refusal, ok := errors.AsType[*trainer.Error](err); !ok || refusal.Code != trainer.CodeStale {
+			return reply, err
+		}
+		if l.catchUp(s.ctx, trainer.Client.CatchUp) != nil || l.State.Step != s.step {
+			return reply, err
+		}
+		await = s.handIn(l.volunteer)
 	}
 }
 

@@ -61,10 +61,24 @@ def same_bytes(record):
             yield f"{who}: a reply needs either an error or a result"
 
 
-def is_void(call, calls):
-    """A move or a new edition voids a hand-in. Its trainer is told so, and hands in again on another state or edition."""
-    is_stale = call.get("reply", {}).get("error", {}).get("code") == "stale"
-    return is_stale and any(c.get(of) != call.get(of) for c in calls for of in ("state", "weights", "edition"))
+def is_moved_at(record, name, step):
+    """Says whether the ledger's plans give a peer another stage from this step on."""
+
+    def stages(at):
+        plans = ((stage, r["plan"]) for (stage, decided), r in record.receipts.items() if decided == at)
+        return {stage for stage, plan in plans if name in map(record.names.get, record.placed(plan, stage))}
+
+    before, now = stages(step - 1), stages(step)
+    return bool(before and now and before != now)
+
+
+def is_void(record, call, calls):
+    """A move or a new edition voids a hand-in. Its trainer is told so, and hands in again on another state or edition, if it has one."""
+    if call.get("reply", {}).get("error", {}).get("code") != "stale":
+        return False
+    if call["state"] is None and is_moved_at(record, call["name"], call["step"]):
+        return True
+    return any(c.get(of) != call.get(of) for c in calls for of in ("state", "weights", "edition"))
 
 
 def told_the_truth(record):
@@ -76,7 +90,7 @@ def told_the_truth(record):
         if reply.get("error", {}).get("code") == "dropped" and call.get("hand_in") in counted and call["weight"]:
             yield f"{who}: told that it was dropped, but counted"
     for (name, step), calls in record.hand_ins.items():
-        standing = [c for c in calls if "accepted" in c and not is_void(c, calls)]
+        standing = [c for c in calls if "accepted" in c and not is_void(record, c, calls)]
         for life in {c["life"] for c in standing}:
             if len({c["accepted"] for c in standing if c["life"] == life}) > 1:
                 yield f"{name}, step {step}: the first hand-in did not stand"

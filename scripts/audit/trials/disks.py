@@ -80,6 +80,7 @@ def stage_dies_after_a_commit(s):
 def everything_dies(s):
     with s.during("election"):
         call = s.just_after_commit(s.trainers[0], lambda _: [m.kill() for m in s.machines])
+        s.note("blackout", time.time())
         s.settle()
     for trainer in s.trainers:
         if not was_in_an_abort(s, trainer, call["step"]):

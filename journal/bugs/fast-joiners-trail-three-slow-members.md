@@ -1,0 +1,13 @@
+# A fast joiner trails three slow members for minutes
+
+**Open.** MINOR
+
+**Found by** the audit's `resting`, in one run of two.
+
+**How it shows.** A pipeline with overlap loses a stage's workers, and three peers on 1.5 Mbit/s take over. Every step commits. A fast peer that the plan moves there gets a result every 10 s, while a step comes every 5.5 s. It was not in after 60 s.
+
+**Cause.** Rounds and microbatches fill the members' uplinks. Only [a respite](../366-a-respite-for-joiners.md) would free them, and a stage of three or more gives none, as it does not need the joiner to be safe.
+
+**Not tried.** A respite in any stage. In a large run somebody is always joining, and each could then stop the whole pipeline. `starvesJoiners` would not confine that to this case: by its estimate these three have room.
+
+**Test**, marked as expected to fail: `TestFastJoinersBesideThreeSlowMembersGetInAsSoon`. Its joiners take 246 s, where they take under 70 s beside one such member.
