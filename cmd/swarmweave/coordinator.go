@@ -26,7 +26,7 @@ type coordinatorCommand struct {
 	// Off by default, as an old disk would then decide steps again until a witness returns. It ends a wait that has no other end,
 	// so there is no figure for its gain. Give it when you know that no disk was put back (journal/307-words-that-hold-once.md).
 	UpToDate  bool    `help:"Say that this folder is the newest, so that it waits for no peer or coordinator that is gone. A peer that has seen more still stops the run. It holds for one start."`
-	Page      string  `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
+	Page      string  `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1, and on Linux has the page for this user and root alone."`
 	RelayMbit float32 `default:"200" help:"The most that it passes on between peers that cannot connect directly. With 0 it helps no two peers to connect."`
 	// Off, as only the supervisor may turn it on, for its child. A crash of etcd then ends the child alone. The gain was not
 	// measured (journal/40-a-ledger-that-rots.md).

@@ -22,7 +22,7 @@ func (c coordinatorCommand) openPage(log *slog.Logger) (func(), error) {
 	if address == "" {
 		address = usualPageAddress(c.Dir, c.Address)
 	}
-	window, err := page.Open(address)
+	window, err := page.Open(address, c.Page != "")
 	switch {
 	case err != nil && c.Page != "":
 		return nil, fmt.Errorf("cannot serve the page (stop what uses its port, or give --page another HOST:PORT): %w", err)

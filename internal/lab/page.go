@@ -16,7 +16,7 @@ const PageName = "report.html"
 // OpenWindow finds a free port for the live page, and says where it is. The coordinators' own ports are out of a
 // browser's reach, inside their network namespaces.
 func OpenWindow(progress io.Writer) (*page.Window, error) {
-	window, err := page.Open("127.0.0.1:0")
+	window, err := page.Open("127.0.0.1:0", true) // of a made-up run
 	if err != nil {
 		return nil, fmt.Errorf("open a port for the page (is loopback up?): %w", err)
 	}

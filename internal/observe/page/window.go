@@ -19,18 +19,28 @@ type Window struct {
 	sockets atomic.Pointer[[]string]
 }
 
-// Open listens on a HOST:PORT.
-func Open(address string) (w *Window, err error) {
+// Open listens on a HOST:PORT. Unless it is shared, other users get only the metrics and the health checks.
+func Open(address string, isShared bool) (w *Window, err error) {
 	w = &Window{}
 	w.Show()
 	routes := http.NewServeMux()
-	routes.Handle("GET /", &httputil.ReverseProxy{
+	proxy := &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: "coordinator", Path: prefix}) },
 		Transport: w,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			w.Header().Set("Refresh", "2")
 			http.Error(w, "The coordinator is starting, or waits for the others: its log says which.", http.StatusServiceUnavailable)
 		},
+	}
+	routes.Handle("GET /metrics", proxy)
+	routes.Handle("GET /readyz", proxy)
+	routes.HandleFunc("GET /", func(w http.ResponseWriter, request *http.Request) {
+		if !isShared && !local.IsFromOwnUser(request) {
+			http.Error(w, "This page is for the coordinator's own user, and root. To show it to all users of this machine, "+
+				"start the coordinator with --page 127.0.0.1:PORT.", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, request)
 	})
 	w.Server, err = local.Serve(address, routes)
 	return w, err

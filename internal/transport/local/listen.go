@@ -94,12 +94,14 @@ func (l private) Accept() (net.Conn, error) {
 	}
 }
 
-// isOwn lets root in too, who could read the folder's keys anyway.
+// isOwnUser lets root in too, who could read the folder's keys anyway.
+func isOwnUser(user int) bool { return user == os.Geteuid() || user == 0 }
+
 func isOwn(conn *net.UnixConn) (own bool) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // if it fails, own stays false
 			user, err := userAt(fd)
-			own = err == nil && (user == os.Geteuid() || user == 0)
+			own = err == nil && isOwnUser(user)
 		})
 	}
 	return own
