@@ -51,7 +51,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 	request, err := from.Accept()
 	stopClosing()
 	if err == nil {
-		defer p.attend(request)()
+		defer held.attend(request)()
 		err = checkRequest(request)
 	}
 	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: from.Tell, conn: conn, began: time.Now()}

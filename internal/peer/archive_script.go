@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -32,7 +33,13 @@ func (a *archivist) keepScript(ctx context.Context, stage uint32) {
 	atomicfile.Sweep(h.weightsPath)
 	h.store.Sweep()
 	a.running.Go(func() { a.serve(ctx, listener, h) })
-	volunteer.Keep(ctx, func(ctx context.Context) error { return a.config.Script(ctx, dir) }, a.log.With("stage", stage))
+	// It waits for each step within a call, and the disk has all that its state was made of. So a restart needs no other evidence.
+	away := func(context.Context) time.Duration {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return h.attendance.away(time.Now())
+	}
+	volunteer.Keep(ctx, func(ctx context.Context) error { return a.config.Script(ctx, dir) }, away, a.log.With("stage", stage))
 }
 
 // passesOn reports whether a request is answered as a volunteer's peer would.

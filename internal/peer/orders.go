@@ -110,7 +110,7 @@ func (p *Peer) decide(receipt *pb.Receipt) {
 		if me := p.memberOf(receipt); me != nil && vector.ValidWeight(me.Weight) {
 			p.countedSteps, p.countedWeight = p.countedSteps+1, p.countedWeight+me.Weight
 		}
-		p.attendance.note(receipt)
+		p.state.attendance.note(receipt)
 		p.member.Decide(receipt)
 		p.announce()
 	}

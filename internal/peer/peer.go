@@ -129,7 +129,6 @@ type Peer struct {
 	unadvised    bool
 	readsResults bool // of an earlier life
 
-	attendance    attendance
 	countedSteps  uint64 // in this life
 	countedWeight float64
 }

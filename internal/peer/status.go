@@ -21,7 +21,12 @@ func (p *Peer) status() *trainer.Status {
 	status.PID = os.Getpid()
 	p.showEdition(status, p.state)
 	status.CountedSteps, status.CountedWeight = p.countedSteps, p.countedWeight
-	status.TrainerAwayS, status.TrainerMissedSteps = p.attendance.away(time.Now()).Seconds(), p.attendance.missed
+	status.TrainerAwayS, status.TrainerMissedSteps = p.state.attendance.away(time.Now()).Seconds(), p.state.attendance.missed
+	if p.archivist != nil {
+		for _, h := range p.archivist.stages {
+			status.TrainerAwayS = max(status.TrainerAwayS, h.attendance.away(time.Now()).Seconds())
+		}
+	}
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	if p.stranded {
 		status.Dropped = errStranded.Message
@@ -86,18 +91,18 @@ func (a attendance) away(now time.Time) time.Duration {
 }
 
 // attend notes a call until it is over.
-func (p *Peer) attend(request trainer.Request) (over func()) {
+func (h *holdings) attend(request trainer.Request) (over func()) {
 	if request.Op == trainer.OpStatus { // others ask for that too
 		return func() {}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	a := &p.attendance
+	h.peer.mu.Lock()
+	defer h.peer.mu.Unlock()
+	a := &h.attendance
 	a.open++
 	a.hasEnded = request.Last || a.hasEnded && request.Op == trainer.OpSave
 	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
+		h.peer.mu.Lock()
+		defer h.peer.mu.Unlock()
 		a.open, a.endedAt, a.missed = a.open-1, time.Now(), 0
 	}
 }

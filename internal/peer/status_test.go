@@ -10,7 +10,7 @@ import (
 
 func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 	p := isolatedPeer(t)
-	isAway := func() bool { return p.attendance.away(time.Now().Add(time.Hour)) >= time.Hour }
+	isAway := func() bool { return p.state.attendance.away(time.Now().Add(time.Hour)) >= time.Hour }
 	for i, c := range []struct {
 		trainer.Request
 		during, after bool
@@ -22,7 +22,7 @@ func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 		{trainer.Request{Op: trainer.OpSave}, false, false},
 		{trainer.Request{Op: trainer.OpCatchUp}, false, true},
 	} {
-		over := p.attend(c.Request)
+		over := p.state.attend(c.Request)
 		during := isAway()
 		if over(); during != c.during || isAway() != c.after {
 			t.Errorf("it is away during call %d: %v, and after it: %v", i, during, isAway())
@@ -32,10 +32,24 @@ func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 
 func TestATrainerMissesOnlyTheCommitsSinceItsLastCall(t *testing.T) {
 	p := isolatedPeer(t)
-	p.attendance.note(&pb.Receipt{})
-	p.attend(trainer.Request{Op: trainer.OpAverage})()
-	p.attendance.note(&pb.Receipt{Aborted: "too few"})
-	if p.attendance.note(&pb.Receipt{}); p.attendance.missed != 1 {
-		t.Errorf("it has missed %d", p.attendance.missed)
+	p.state.attendance.note(&pb.Receipt{})
+	p.state.attend(trainer.Request{Op: trainer.OpAverage})()
+	p.state.attendance.note(&pb.Receipt{Aborted: "too few"})
+	if p.state.attendance.note(&pb.Receipt{}); p.state.attendance.missed != 1 {
+		t.Errorf("it has missed %d", p.state.attendance.missed)
+	}
+}
+
+func TestOneStagesScriptHidesNoHangOfAnothers(t *testing.T) {
+	p := isolatedPeer(t)
+	p.archivist = p.newArchivist()
+	p.archivist.store.Dir = t.TempDir()
+	p.archivist.copies.Stage(1)
+	hung, waiting := p.archivist.stages[0], p.archivist.stages[1]
+	hung.attend(trainer.Request{Op: trainer.OpCatchUp})()
+	hung.attendance.endedAt = time.Now().Add(-time.Hour)
+	defer waiting.attend(trainer.Request{Op: trainer.OpCatchUp})()
+	if awayS := p.status().TrainerAwayS; awayS < time.Hour.Seconds() {
+		t.Errorf("it has been away for %v s", awayS)
 	}
 }

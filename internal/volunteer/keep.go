@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// Keep starts a script that has no end of its own again and again, until ctx ends.
-func Keep(ctx context.Context, run func(context.Context) error, log *slog.Logger) {
+// Keep starts a script that has no end of its own again and again, until ctx ends. away says how long it has made no call.
+func Keep(ctx context.Context, run func(context.Context) error, away func(context.Context) time.Duration, log *slog.Logger) {
 	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
 		began := time.Now()
 		log.Info("starting the script")
-		err := run(ctx)
+		err := runPastHangs(ctx, run, away, log)
 		if time.Since(began) > progressEvery {
 			backoff = firstBackoff
 		}

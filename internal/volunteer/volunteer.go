@@ -162,7 +162,7 @@ func (v Volunteer) work(ctx context.Context) error {
 // train returns nil unless the trainer has failed by itself, in a run that goes on.
 func (v Volunteer) train(ctx context.Context) error {
 	v.Log.Info("starting the trainer")
-	err := v.trainPastHangs(ctx)
+	err := runPastHangs(ctx, v.Train, v.away, v.Log)
 	if ctx.Err() != nil {
 		return nil
 	}

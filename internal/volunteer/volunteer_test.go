@@ -151,9 +151,26 @@ func TestAScriptThatIsKeptIsStartedAgainEverLaterUnlessItHasLasted(t *testing.T)
 			starts = append(starts, time.Since(began).Seconds())
 			time.Sleep(lasts[len(starts)-1])
 			return nil
-		}, slog.New(slog.DiscardHandler))
+		}, func(context.Context) time.Duration { return 0 }, slog.New(slog.DiscardHandler))
 		if !slices.Equal(starts, []float64{0, 1, 3, 124}) {
 			t.Errorf("it starts after %v s", starts)
+		}
+	})
+}
+
+func TestAScriptThatIsKeptIsStartedAgainIfItHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Hour)
+		defer cancel()
+		began := time.Now()
+		var starts []int
+		Keep(ctx, func(ctx context.Context) error {
+			starts = append(starts, int(time.Since(began).Minutes()))
+			<-ctx.Done()
+			return ctx.Err()
+		}, func(context.Context) time.Duration { return time.Since(began) - 10*time.Minute }, slog.New(slog.DiscardHandler))
+		if !slices.Equal(starts, []int{0, 40, 100}) {
+			t.Errorf("it starts after %v minutes", starts)
 		}
 	})
 }
