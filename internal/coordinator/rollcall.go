@@ -29,6 +29,8 @@ const (
 	leastRollCall = time.Second
 	// One whose line went dead gives it up within 4 s, and its next dial within 5.
 	longestRollCall = 10 * time.Second
+	// A peer trades its bans within a second of a conductor's first order.
+	bansTake = 5 * time.Second
 )
 
 // A roll decides when a coordinator has heard enough. It does no I/O. Time is counted in looks, so that a pause
@@ -104,10 +106,31 @@ type rollCall struct {
 	// lastEpoch is the ledger's, or endless if it has other coordinators, which may claim more.
 	lastEpoch uint64
 	era       uint64
+	// hasGoneBack says that the ledger has just been restored or forced.
+	hasGoneBack bool
 
 	mu       sync.Mutex
 	roll     roll
 	hasEnded bool // a moment before over is closed
+	endedAt  time.Time
+}
+
+// awaitsBans reports whether peers may be about to bring bans that the ledger has lost. A key that enrolled first would stay.
+func (r *rollCall) awaitsBans(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.endedAt.IsZero() {
+		return r.hasGoneBack && r.roll.begun
+	}
+	return r.hasGoneBack && now.Sub(r.endedAt) < bansTake
+}
+
+// end lets all calls go on.
+func (r *rollCall) end() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.endedAt = time.Now()
+	close(r.over)
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -154,14 +177,14 @@ func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledge
 		return err
 	}
 	r := &c.rollCall
-	r.era = era
+	r.era, r.hasGoneBack = era, lastEpoch > 0 && lastEpoch == c.credence.record.Load().GetPardonedBelow()
 	if err := c.insist(ctx, func() error { return c.ledger.BearOut(ctx, era, c.speaksFor(config, lastEpoch)...) }); err != nil {
 		return err
 	}
 	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
 	if config.Force {
 		c.adoptLedger()
-		close(r.over)
+		r.end()
 		close(r.overdue)
 		return nil
 	}
@@ -210,7 +233,7 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 			c.adoptLedger()
 		}
 		if over = over || c.ledgerIsOld(); over {
-			close(r.over)
+			r.end()
 		}
 		if (over || overdue) && !isClosed(r.overdue) {
 			close(r.overdue)

@@ -35,6 +35,9 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	if c.rollCall.awaitsBans(time.Now()) {
+		return nil, status.Error(codes.Unavailable, "the run has just been restored, and enrols nobody for a few seconds, while its peers tell it of any bans")
+	}
 	ticket, _ := c.authority.Pin().ReadTicket(request.Ticket) // the ledger refuses a false one
 	if err := identity.CheckNameFor(ticket.ID, request.Name); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

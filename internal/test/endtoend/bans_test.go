@@ -150,3 +150,30 @@ func TestABackupCannotSignCode(t *testing.T) {
 		t.Error("volunteers would run what the backup signs")
 	}
 }
+
+func TestAWithdrawnInviteDoesNotOutrunThePeersThatKnowOfIt(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, backup, witness := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), s.add(1)[0]
+	s.settle()
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	banned := s.peerConfig("banned")
+	banned.Dir, banned.Invite.Ticket = t.TempDir(), s.token.Authority.SignTicket(time.Time{}, 0)
+	testkit.Must(peer.Enrol(s.ctx, banned))
+	testkit.Must(coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "banned", AndItsInvite: true}))
+	testkit.Eventually(t, "the withdrawal on the peer's disk", func() bool {
+		var kept pb.Bans
+		data, _ := os.ReadFile(filepath.Join(witness.config.Dir, "bans.bin"))
+		return proto.Unmarshal(data, &kept) == nil && len(kept.Withdrawn) == 1
+	})
+	stop()
+	s.founder.Dir += "-restored"
+	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	s.coordinate(s.founder)
+	banned.Dir = t.TempDir()
+	if _, err := peer.Enrol(s.ctx, banned); !strings.Contains(fmt.Sprint(err), "withdrawn") {
+		t.Errorf("its first try gives %v", err)
+	}
+	honest := s.peerConfig("honest")
+	honest.Dir = t.TempDir()
+	testkit.Must(peer.Enrol(s.ctx, honest))
+}
