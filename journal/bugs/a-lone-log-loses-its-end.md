@@ -10,6 +10,9 @@ Without a reboot, the coordinator's notes in memory show the loss. After one, it
 **No fix is possible** for the rest. In one run the coordinator dies just before it writes a receipt. In another it writes it, tells one member, and loses the write. If that member stays away, every other disk and message is the same in both.
 To wait for every member would stop the first run whenever a volunteer has left for good.
 
+That holds for this protocol, in which one member's knowledge confirms a step. If a trainer got its result only once over half of the voters had synced the receipt, every roll call would meet one of them, and stop the run.
+That needs a new message and a round trip in each step, and was not built. It would show the loss, and not undo it.
+
 A second file on the same disk is no witness either, as a disk that drops synced writes drops that one's too.
 
 **Test.** `TestAYoungImageWaitsForMostOfEachStage` passes. `TestALoneLogThatDropsItsLastWritesLosesNoReceipt` is expected to fail.
