@@ -70,7 +70,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K64 | partly fixed | [A backup can sign code for every volunteer](../bugs/a-backup-can-sign-code.md) | `TestABackupCannotSignCode` |
 | K65 | fixed | [Invites and tokens showed in `ps` for the whole run](../bugs/invites-and-tokens-show-in-ps.md) |  |
 | K66 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | `TestAMemberIsToldNoOthersAddress` |
-| K67 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | `TestThePageIsOnlyForWhoeverCanReadTheRunsFolder` |
+| K67 | partly fixed | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | On Linux, `TestOtherUsersReadOnlyTheMetricsUnlessThePageIsShared` passes. |
 | K68 | open | [While one of three coordinators is away, a second that restarts waits](../bugs/two-of-three-wait-after-a-restart.md) | `TestTwoOfThreeGoOnAfterOneOfThemRestarts` |
 | K69 | open | [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](../bugs/a-lone-coordinator-waits-for-the-organiser.md) | `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` |
 | K70 | open | [A stage whose last steps are lost with all their holders waits for the organiser](../bugs/a-wiped-stage-waits-for-the-organiser.md) | `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` |

@@ -40,7 +40,8 @@ func TestOtherUsersReadOnlyTheMetricsUnlessThePageIsShared(t *testing.T) {
 			"/": code, "/saved.html": code, "/api/overview": code, "/api/peers": code, "/metrics/../api/peers": code,
 			"/metrics": http.StatusOK, "/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable, // it has no round yet
 		} {
-			response := testkit.Must(stranger.Do(testkit.Must(http.NewRequestWithContext(t.Context(), "GET", url+path, nil))))
+			response, err := stranger.Do(testkit.Must(http.NewRequestWithContext(t.Context(), "GET", url+path, nil)))
+			testkit.Check(t, err)
 			if response.Body.Close(); response.StatusCode != code {
 				t.Errorf("shared: %v. %s gave %s", isShared, path, response.Status)
 			}
