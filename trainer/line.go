@@ -105,6 +105,7 @@ func (m *message) do(pass Pass) {
 		}
 	}
 	m.Task.Lose = func() { m.head.Lost = true }
+	m.Task.Weightless = func() { m.head.Weightless = true }
 	m.Task.Code = func(tensors ...Coded) { m.head.Coded = slices.Clone(tensors) }
 	m.output = pass(m.Event, *m.Task, m.input)
 }

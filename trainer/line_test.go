@@ -54,3 +54,34 @@ func TestWithADeviceTasksAreReadAheadAndAnsweredInOrder(t *testing.T) {
 	testkit.Must(fmt.Fprintln(conn, "{}"))
 	testkit.Check(t, <-ended)
 }
+
+func TestAPassCanSayThatItsMicrobatchHasNoWeight(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "peer-"))
+	defer os.RemoveAll(dir)
+	client := trainer.Client{Socket: filepath.Join(dir, trainer.SocketName)}
+	listener := testkit.Must(net.Listen("unix", client.Socket))
+	defer listener.Close()
+	ended := make(chan error)
+	go func() {
+		_, err := client.Pipeline(t.Context(), 1, func(_ string, task trainer.Task, _ []byte) []byte {
+			if task.Microbatch == 0 {
+				task.Weightless()
+			}
+			return nil
+		})
+		ended <- err
+	}()
+
+	conn := testkit.Must(listener.Accept())
+	defer conn.Close()
+	lines := bufio.NewReader(conn)
+	testkit.Must(lines.ReadBytes('\n'))
+	for microbatch, want := range []string{`{"bytes":0,"weightless":true}`, `{"bytes":0}`} {
+		testkit.Must(fmt.Fprintf(conn, "{\"event\":\"backward\",\"task\":{\"microbatch\":%d}}\n", microbatch))
+		if got := testkit.Must(lines.ReadString('\n')); got != want+"\n" {
+			t.Errorf("microbatch %d is answered with %s", microbatch, got)
+		}
+	}
+	testkit.Must(fmt.Fprintln(conn, "{}"))
+	testkit.Check(t, <-ended)
+}

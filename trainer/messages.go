@@ -333,6 +333,8 @@ type Task struct {
 	Measured func(size float64) `json:"-"`
 	// Lose is for a Pass to say that it has given the microbatch up. It is nil in a peer.
 	Lose func() `json:"-"`
+	// Weightless is for a Pass to say that the microbatch is done, and adds no weight in any stage. It is nil in a peer.
+	Weightless func() `json:"-"`
 	// Repeat says that the stage has counted this microbatch already. Answer as usual, but add nothing to the sum.
 	Repeat bool `json:"repeat,omitempty"`
 	// Code is for a Pass to mark the tensors in its output. It is nil in a peer.
