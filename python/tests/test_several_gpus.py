@@ -54,6 +54,17 @@ def train_with_nans(peer, index):
     return (build(0).module.bias - part.module.bias).mean().item()
 
 
+def read_own_output(peer, index):
+    """As a trainer of the local API may, it takes a coded result from the file that it has named."""
+    values = torch.linspace(1, 2, 4096)
+    peer.wait_for(1)
+    (file := peer.dir / "values").write_bytes((values * (1 + 2 * index)).numpy().tobytes())
+    peer.client.call("average", step=1, weight=1, input=str(file), output=str(file))
+    ratios = torch.frombuffer(bytearray(file.read_bytes()), dtype=torch.float32) / values
+    file.unlink()
+    return ratios.mean().item()
+
+
 def gather(peer, _):
     part = build(0)
     optimizer = Optimizer(peer, part.module, part.optimizer, global_batch=16)
@@ -113,6 +124,11 @@ def test_one_gpus_nan_leaves_the_others_gradient_in(tmp_path):
     assert moved == pytest.approx([5 + 3.5 + 5.75] * 2)  # the averages 5, 1 and 4, with momentum
 
 
+def test_each_gpu_finds_a_coded_result_in_its_own_output(tmp_path):
+    with swarmweave.LocalSwarm(4096, noise=0.001) as swarm:
+        assert volunteer(swarm, tmp_path, "output", "ada") == [pytest.approx([2, 2], abs=0.01)]
+
+
 def test_two_gpus_share_their_machines_part_of_the_first_global_batch(tmp_path):
     with swarmweave.LocalSwarm() as swarm:
         volunteer(swarm, tmp_path, "gather", "ada")
@@ -144,6 +160,6 @@ def test_two_gpus_share_a_stages_microbatches(tmp_path, mode):
 if __name__ == "__main__":
     torch.set_num_threads(1)
     mode, own, index = sys.argv[1], swarmweave.Peer.start(), int(os.environ["SWARMWEAVE_TRAINER_INDEX"])
-    whole = {"whole": train_whole, "nans": train_with_nans, "gather": gather}.get(mode)
+    whole = {"whole": train_whole, "nans": train_with_nans, "gather": gather, "output": read_own_output}.get(mode)
     outcome = whole(own, index) if whole else train_stage(own, mode == "overlap")
     Path(f"{sys.argv[2]}.{os.environ['CUDA_VISIBLE_DEVICES']}").write_text(json.dumps(outcome))

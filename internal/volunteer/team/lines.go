@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -22,6 +23,7 @@ type line struct {
 	answers  chan answer
 	finished int  // microbatches
 	leftOut  bool // its input is, of the machine's
+	isFilled bool // its output has the result
 }
 
 // An answer has been read up to its output. Close taken once that has been too.
@@ -136,6 +138,11 @@ func (c *team) askForAll(v verdict) (reply *trainer.Reply) {
 	}
 	if peer, err := c.ask(ctx, v.request, vector); err == nil {
 		reply = relay(peer, v)
+	}
+	if reply != nil && vector != nil && reply.Result == pathOf(vector) {
+		if err := fillOutputs(vector, v.calls); err != nil {
+			reply = &trainer.Reply{Error: &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot write a trainer's output (%v): ask again", err)}}
+		}
 	}
 	if reply != nil && vector != nil {
 		c.keep(vector)

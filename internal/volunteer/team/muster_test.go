@@ -99,9 +99,9 @@ func TestTheLastTrainerToEndSeesToTheCheckpoint(t *testing.T) {
 func TestMicrobatchesFollowTheTrainersSpeedsAndComeBackToTheirOwn(t *testing.T) {
 	f := newForeman([]*call{{trainer: 0, line: &line{}}, {trainer: 1, line: &line{}}})
 	do := func(event string, task *trainer.Task) *worker {
-		w := f.assign(event, task)
-		f.note(given{worker: w}, answer{Answer: trainer.Answer{TookS: float64(1 + 2*w.trainer)}})
-		return w
+		g := f.assign(event, task)
+		f.note(g, answer{Answer: trainer.Answer{TookS: float64(1 + 2*g.worker.trainer)}})
+		return g.worker
 	}
 	lostBy, forgotten := do("forward", &trainer.Task{Microbatch: 1000}), 0
 	for microbatch := range uint64(104) {
@@ -113,6 +113,18 @@ func TestMicrobatchesFollowTheTrainersSpeedsAndComeBackToTheirOwn(t *testing.T) 
 	}
 	if quick, slow := f.workers[0].finished, f.workers[1].finished; quick != 75 || slow != 25 || forgotten != 1 {
 		t.Errorf("they have finished %d and %d, and forgotten %d", quick, slow, forgotten)
+	}
+}
+
+func TestALostMicrobatchIsNoneThatItsTrainerHasFinished(t *testing.T) {
+	f := newForeman([]*call{{line: &line{}}})
+	for microbatch, isLost := range []bool{false, true, false} {
+		for _, event := range []string{"forward", "backward"} {
+			f.note(f.assign(event, &trainer.Task{Microbatch: uint64(microbatch)}), answer{Answer: trainer.Answer{Lost: isLost}})
+		}
+	}
+	if finished := f.workers[0].finished; finished != 2 {
+		t.Errorf("it has finished %d", finished)
 	}
 }
 

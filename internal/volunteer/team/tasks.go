@@ -40,7 +40,7 @@ func newForeman(calls []*call) *foreman {
 }
 
 // assign leaves the task only what its trainer is to forget.
-func (f *foreman) assign(event string, task *trainer.Task) *worker {
+func (f *foreman) assign(event string, task *trainer.Task) given {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, microbatch := range task.Forget {
@@ -57,14 +57,12 @@ func (f *foreman) assign(event string, task *trainer.Task) *worker {
 	case trainer.EventForward:
 		f.holders[task.Microbatch], w.passes = w, w.passes+2
 	case trainer.EventBackward:
-		if delete(f.holders, task.Microbatch); !task.Repeat {
-			w.finished++
-		}
+		delete(f.holders, task.Microbatch)
 	default:
 		w.passes++
 	}
 	task.Forget, w.forget = w.forget, nil
-	return w
+	return given{worker: w, counts: event == trainer.EventBackward && !task.Repeat}
 }
 
 // loadS is how long a trainer will have worked in this step, with one more pass.
@@ -77,6 +75,9 @@ func (f *foreman) note(task given, a answer) trainer.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := task.worker
+	if task.counts && !a.Lost {
+		w.finished++
+	}
 	if f.lastS = a.TookS; f.lastS <= 0 {
 		f.lastS = max(time.Microsecond, min(a.at.Sub(task.at), a.at.Sub(w.freeAt))).Seconds()
 	}
@@ -91,6 +92,7 @@ const queuedPasses = 4
 type given struct {
 	worker *worker
 	at     time.Time
+	counts bool // as finished, unless it is lost
 }
 
 func hasTasks(r trainer.Request) bool { return r.Op == trainer.OpPipeline || r.Op == trainer.OpTrial }
@@ -112,9 +114,10 @@ func relay(peer upstream, v verdict) *trainer.Reply {
 			}
 			return nil
 		}
-		w := f.assign(event.Event, event.Task)
-		tasks <- given{w, time.Now()}
-		return pass(w.Conn, event, peer.incoming, event.Task.Bytes, room())
+		task := f.assign(event.Event, event.Task)
+		task.at = time.Now()
+		tasks <- task
+		return pass(task.worker.Conn, event, peer.incoming, event.Task.Bytes, room())
 	})
 	if hasTasks(v.request) && slices.ContainsFunc(v.calls, func(one *call) bool { return caller.Check(one.Conn) != nil || one.isGone() }) {
 		return outOfStep(nil).reply

@@ -151,6 +151,9 @@ func (c *team) conclude(v verdict) {
 		default:
 			reply := *v.reply
 			reply.Save, reply.SaveMayWait = reply.Save && i == 0, reply.SaveMayWait && i == 0
+			if one.isFilled && reply.Result != "" {
+				reply.Result = one.Output
+			}
 			if one.leftOut {
 				reply.Given = ""
 			}

@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/caller"
@@ -29,8 +32,8 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 	if err != nil {
 		return nil, &trainer.Error{Code: trainer.CodeBadInput, Message: fmt.Sprint("an input of this machine's trainers is refused: ", err)}
 	}
-	if info, err := os.Stat(request.Output); err == nil && filepath.IsAbs(request.Output) {
-		sizeBytes = cmp.Or(sizeBytes, info.Size())
+	for _, one := range calls {
+		sizeBytes = cmp.Or(sizeBytes, one.outputBytes())
 	}
 	request.Input, request.Output = "", ""
 	if request.Weight, request.Loss = totals(givers); sizeBytes == 0 {
@@ -51,7 +54,7 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 		c.keep(file)
 		return nil, &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot average this machine's trainers (%v): ask again", err)}
 	}
-	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
+	path := pathOf(file)
 	if len(givers) > 0 {
 		request.Input = path
 	}
@@ -59,6 +62,45 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 		request.Output = path
 	}
 	return file, nil
+}
+
+func pathOf(file *os.File) string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd()) }
+
+// outputBytes is 0 unless the trainer has named a file for its result.
+func (c *call) outputBytes() int64 {
+	if info, err := os.Stat(c.Output); err == nil && filepath.IsAbs(c.Output) && info.Mode().IsRegular() {
+		return info.Size()
+	}
+	return 0
+}
+
+// fillOutputs copies a decoded result to each trainer that has named a file of its size.
+func fillOutputs(result *os.File, calls []*call) error {
+	info, err := result.Stat()
+	if err != nil {
+		return err
+	}
+	var copies errgroup.Group
+	for _, one := range calls {
+		if one.outputBytes() == info.Size() {
+			copies.Go(func() error { return one.fill(io.NewSectionReader(result, 0, info.Size())) })
+		}
+	}
+	return copies.Wait()
+}
+
+func (c *call) fill(result io.Reader) error {
+	output, err := os.OpenFile(c.Output, os.O_WRONLY, 0)
+	if err != nil {
+		return nil //nolint:nilerr // as with a peer, the reply then names another file
+	}
+	defer output.Close()
+	if isOver := caller.Check(c.Conn) != nil; isOver { // so its descriptor's path may be another file's by now
+		return nil
+	}
+	c.isFilled = true
+	_, err = io.CopyBuffer(struct{ io.Writer }{output}, result, newRoom()())
+	return err
 }
 
 func openInputs(givers []*call) (inputs []*os.File, sizeBytes int64, _ error) {
