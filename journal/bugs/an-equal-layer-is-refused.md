@@ -8,8 +8,8 @@
 
 **Cause.** The recipe had each constant as the script had written it.
 
-**Fix.** A function of torch's is named as the layer that does the same, and any other is not named. A padding is given in numbers, and equal numbers as one.
+**Fix.** A function is [compared by its values](unequal-activations-pass-for-equal.md). A padding is given in numbers, and equal numbers as one.
 
 **Test.** `test_a_layer_is_the_same_however_it_is_spelt`.
 
-**Cost.** A transformer's layer with a lambda is no longer told from one with another function. `Softmax(1)` is still refused for `Softmax(-1)`, as they are equal only on some inputs.
+**Cost.** `Softmax(1)` is still refused for `Softmax(-1)`, as they are equal only on some inputs.

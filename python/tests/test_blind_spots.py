@@ -148,8 +148,19 @@ def encoder(activation):
         (lambda padding: nn.Conv2d(1, 1, (3, 5), padding=padding), "same", (1, 2), (2, 1)),
         (lambda padding: nn.Conv1d(1, 1, 2, padding=padding), "valid", 0, "same"),
         (nn.MaxPool2d, 2, [2, 2], (2, 1)),
+        (encoder, nn.functional.hardswish, nn.Hardswish(), nn.functional.relu6),
+        (encoder, nn.ReLU6(), lambda x: x.clamp(0, 6), "relu"),
+        (encoder, lambda x: nn.functional.leaky_relu(x, 0.2), nn.LeakyReLU(0.2), nn.functional.leaky_relu),
+        (encoder, "gelu", lambda x: x * torch.special.ndtr(x.float()), lambda x: x.relu().square()),
+        (encoder, "relu", lambda x: nn.functional.dropout(x.relu()), lambda x: x.tanh()),
+        (lambda most: nn.Hardtanh(0, most), 6, 6.0, 4),
+        (nn.ELU, 1, 1.0, 0.5),
+        (lambda reduction: nn.MSELoss(reduction=reduction), "mean", "mean", "sum"),
     ],
-    ids=["gelu", "lambda", "same", "valid", "square"],
+    ids=[
+        *("gelu", "lambda", "same", "valid", "square", "hardswish", "relu6", "slope", "by hand", "random"),
+        *("bounds", "alpha", "reduction"),
+    ],
 )
 def test_a_layer_is_the_same_however_it_is_spelt(swarm_of, make, first, same, other):
     def wrap(peer, spelling):

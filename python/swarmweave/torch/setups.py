@@ -23,13 +23,13 @@ KINDS_OF_LAYERS = {
 }
 CONSTANTS = (
     *("approximate", "negative_slope", "dim", "eps", "num_groups", "num_heads", "norm_first"),
-    *("kernel_size", "stride", "padding", "padding_mode", "dilation", "label_smoothing"),
+    *("kernel_size", "stride", "padding", "padding_mode", "dilation", "output_padding", "output_size"),
+    *("min_val", "max_val", "alpha", "beta", "threshold", "value", "lambd", "lower", "upper"),
+    *("ceil_mode", "count_include_pad", "divisor_override", "norm_type", "add_zero_attn"),
+    *("label_smoothing", "reduction", "ignore_index", "delta", "margin", "log_target"),
 )
-# A transformer's layer takes its activation as a layer, or as a function such as these.
-ACTIVATIONS = {
-    getattr(torch.nn.functional, name.lower()): getattr(torch.nn, name)()
-    for name in ("ELU", "GELU", "Mish", "ReLU", "SELU", "Sigmoid", "SiLU", "Softplus", "Tanh")
-} | {torch.relu: torch.nn.ReLU(), torch.tanh: torch.nn.Tanh(), torch.nn.functional.leaky_relu: torch.nn.LeakyReLU()}
+# A function cannot be compared, but its values can. These lie between the bends of torch's own, and tell GELUs apart.
+SAMPLED_INPUTS = (-7.3, -2.7, -1.3, -0.4, 0.3, 0.8, 2.3, 4.1, 7.7)
 GAINED = re.compile(r"((?:inner\.)?)(optimizer\.\d+\.decoupled_weight_decay|scheduler\.(\d+\.)*_is_initial)")
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -61,8 +61,21 @@ def torchs_layers(module: torch.nn.Module) -> Iterator[tuple[str, str]]:
     for layer, _, plain in _layers(module):
         if type(layer).__module__ in KINDS_OF_LAYERS:
             yield plain.rstrip("."), _described(layer)
-            given = vars(layer).get("activation")
-            yield from ((f"{plain}activation", _described(like)) for f, like in ACTIVATIONS.items() if f is given)
+            if values := _sampled(getattr(layer, "activation", None)):  # a transformer's layer may have any function
+                yield f"{plain}activation(x)", values
+
+
+def _sampled(function: Any) -> str | None:
+    """Is None for one that has a state, draws random numbers, or does not take a row of numbers on a processor."""
+    if function is None or (isinstance(function, torch.nn.Module) and function.state_dict()):
+        return None
+    with torch.random.fork_rng(devices=[]), torch.no_grad():
+        before, inputs = torch.get_rng_state(), torch.tensor(SAMPLED_INPUTS, dtype=torch.float64, device="cpu")
+        try:
+            values = [round(value, 4) + 0.0 for value in getattr(function, "forward", function)(inputs).tolist()]
+        except Exception:
+            return None
+        return str(values) if before.equal(torch.get_rng_state()) else None
 
 
 def _described(layer: torch.nn.Module) -> str:
