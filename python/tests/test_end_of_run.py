@@ -68,6 +68,35 @@ def test_the_readmes_loop_leaves_its_last_step_in_the_archive(tmp_path):
     assert exported == listed(safetensors.torch.load_file(tmp_path / "ada" / "final.safetensors"))
 
 
+CHANGES = {
+    "none": lambda model: None,
+    "best weights": lambda model: model.load_state_dict({k: v + 1 for k, v in model.state_dict().items()}),
+    "half": torch.nn.Module.half,
+    "another layout": lambda model: model.to(memory_format=torch.channels_last),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_lone_script_that_changes_its_model_afterwards_computes_its_last_step_twice_too(tmp_path, change):
+    with swarmweave.LocalSwarm() as swarm:
+        swarm.add_archive()
+        with swarm.add_peer("ada", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) as peer:
+            model = torch.nn.Sequential(torch.nn.Conv2d(2, 2, 2), torch.nn.BatchNorm2d(2))
+            optimizer = Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
+            while optimizer.steps < 5:
+                optimizer.zero_grad()
+                model(torch.randn(3, 2, 4, 4)).relu().mean().backward()
+                optimizer.step()
+            trained = listed(dict(model.named_parameters()))
+            CHANGES[change](model)
+            changed, kind = listed(model.state_dict()), model[0].weight.dtype
+        assert (listed(model.state_dict()), model[0].weight.dtype) == (changed, kind)
+        exported, said = export(swarm, tmp_path)
+    assert "computed it twice" in said
+    assert {name: exported[name] for name in trained} == trained
+    assert max(exported["1.running_var"]) < 1
+
+
 @pytest.fixture
 def behind(together):
     """A run that has ended with step 3, an archive that was stopped after step 2, and a way to run two volunteers."""

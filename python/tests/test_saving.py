@@ -167,8 +167,8 @@ model.weight.data.zero_()
 def test_a_save_that_may_wait_is_made_only_if_the_program_ends_there(swarm_of, tmp_path):
     _, ada = swarm_of(None, "ada")
     subprocess.run([sys.executable, "-c", MAY_WAIT, ada.dir, tmp_path / "saved"], check=True)
-    assert (tmp_path / "saved").read_text().split() == ["4", "7"]
-    assert saved_states(ada, 7)[0]["weight"].all()
+    assert (tmp_path / "saved").read_text().split() == ["4", "7", "7"]  # a lone member computes its last step twice
+    assert {bool(state["weight"].all()) for state in saved_states(ada, 7)} == {True}
 
 
 def test_a_save_that_may_wait_is_made_when_the_run_rests(swarm_of, monkeypatch):

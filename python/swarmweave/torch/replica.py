@@ -202,7 +202,7 @@ class Replica:
         return False
 
     def _end(self) -> None:
-        """Does what a checkpoint of the last step needs of this trainer, if the script has left its model as it was."""
+        """Does what a checkpoint of the last step needs of this trainer, unless the script has rebuilt its model."""
         threads = {thread.ident for thread in threading.enumerate()} - {threading.get_ident()}
         if self._resting_thread in threads | {None} or not self.state or self.under_way:
             return
@@ -210,25 +210,51 @@ class Replica:
         if self._desk:
             self._desk.close()
         try:
-            if self._is_untouched() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
+            if self._can_replay() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
                 self._compute_last(reply)
         except (Error, OSError) as error:
             log.info("leaves the last checkpoint to others: %s", error)
 
+    def _can_replay(self) -> bool:
+        """A load mends any values, types and settings, as after `half` or a load of the best weights."""
+        assert self._settled
+        shapes = {name: weight.shape for name, weight in self.part.weights().items()}
+        is_as_built = shapes == self._shapes and recipe.dials(self.part).trained == self._settled.trained
+        return (
+            is_as_built
+            and self.part.hooks() == self._hooks
+            and not any(w.is_meta for w in self.part.weights().values())
+        )
+
     def _is_untouched(self) -> bool:
-        is_set_as_before = self.part.hooks() == self._hooks and recipe.dials(self.part) == self._settled
-        return is_set_as_before and not (self.part.has_moved() or self._seal.check_step() or self._seal.check_save())
+        if recipe.dials(self.part) != self._settled or second.types_of(self.part) != self._types:
+            return False
+        return not (self.part.has_moved() or self._seal.check_step() or self._seal.check_save())
 
     def _compute_last(self, reply: Json) -> None:
-        last = self.state
-        while reply.get("current") and reply.get("save"):
+        last, part, is_untouched = self.current(), self.part, self._is_untouched()
+        while is_untouched and reply.get("current") and reply.get("save"):
             self._heed(reply)
             reply = self.call("catch_up", last=True)
-        with contextlib.nullcontext() if reply.get("current") else second.undone_on_failure(self.part):
+        if is_untouched and reply.get("current"):
+            return
+        with second.undone(part, self._types), contextlib.ExitStack() as afterwards:
+            afterwards.callback(setattr, self, "part", part)  # a load may build another
+            if not is_untouched:
+                self._regain(last)
+                reply = self.call("catch_up", last=True)
             while not self._heed(reply) or reply.get("save"):
                 reply = self.call("catch_up", last=True)
             if self.state != last:
                 raise Error("the replay has not come back to the last step")
+
+    def _regain(self, last: State) -> None:
+        """Catches up as a new trainer would, but no further."""
+        self.state = None
+        while not (state := self.state) or (state.stage == last.stage and state.step < last.step):
+            self._heed(self.call("catch_up"))
+        if state != last:
+            raise Error("the run has gone on")
 
     def step(self, weight: float, loss: float | None = None) -> Receipt | None:
         """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
@@ -381,7 +407,8 @@ class Replica:
             return
         where = state.stage, state.step
         log.log(logging.DEBUG if is_again else logging.INFO, "has the state of stage %d after step %d", *where)
-        self._seal = Seal(self.part)
+        self._seal, self._types = Seal(self.part), second.types_of(self.part)
+        self._shapes = {name: weight.shape for name, weight in self.part.weights().items()}
         self._reach(state)
 
     def _apply(self, reply: Json) -> Receipt:

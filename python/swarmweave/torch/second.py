@@ -25,14 +25,25 @@ class OwnStatistics:
 
 
 @contextlib.contextmanager
-def undone_on_failure(part: Part) -> Iterator[None]:
-    """For a replay after the script's last step. It may still use its model, and no later call would mend that."""
+def undone(part: Part, types: dict[str, torch.dtype]) -> Iterator[None]:
+    """Lends a part, with weights of those types, for a replay after the last step. The script may still use its own."""
     with tempfile.NamedTemporaryFile(prefix="swarmweave-") as file:  # the memory may have no room for a whole state
         part.save(file)
-        own = OwnStatistics(part)
+        own, own_types = OwnStatistics(part), types_of(part)
         try:
+            _convert(part, types)
             yield
-        except BaseException:
+        finally:
+            _convert(part, own_types)
             part.load(file.name)
             own.restore(part)
-            raise
+
+
+def types_of(part: Part) -> dict[str, torch.dtype]:
+    return {name: weight.dtype for name, weight in part.weights().items()}
+
+
+def _convert(part: Part, types: dict[str, torch.dtype]) -> None:
+    for name, weight in part.weights().items():
+        if weight.dtype != types[name]:
+            weight.grad, weight.data = None, weight.data.to(types[name])

@@ -1,0 +1,15 @@
+# A script that changed its model after training skipped the last replay
+
+**Fixed.** PROMISE
+
+**Found by** a model reading the code.
+
+**How it showed.** A lone script ended with `model.half()`, a load of its best weights, or a move. Its last steps were then computed only once, as `export` said. The export was still the last step's.
+
+**Cause.** A trainer said `last` only if its model was as the last update had left it.
+
+**Fix.** It puts the script's model in a file, catches up as a new trainer would, replays, and puts the model back. Only a model with other tensors, or an optimizer with other hooks, can do no replay.
+
+**Test.** `test_a_lone_script_that_changes_its_model_afterwards_computes_its_last_step_twice_too`.
+
+**Cost.** One or two more loads as such a script ends, and only if a checkpoint needs it.
