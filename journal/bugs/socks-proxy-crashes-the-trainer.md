@@ -15,3 +15,4 @@
 **Cost.** A trainer that is started by hand still cannot fetch shards through SOCKS.
 
 **Why its proof no longer ends.** It waits for an error, as its proxy is dead. Since a8e90e42, `volunteer` gives its script a proxy of its own, which follows the machine's settings by Go's rules. Those use no proxy for loopback, where the proof serves its shards, so the trainer just trains: on `2dc75685` the proof's log has all three steps committed.
+With the shards under another host's name, a volunteer trains all its steps through a live SOCKS proxy. With a dead one, its trainer ends in one line, `cannot fetch`.

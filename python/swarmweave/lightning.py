@@ -10,7 +10,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch.utils._pytree import tree_leaves
 
 from .errors import Error
-from .lightning_streams import Reader, forget_other_streams, streams_of
+from .lightning_streams import Opener, Reader, forget_other_streams, streams_of
 from .peer import Peer
 from .torch.checkpoint import parameters_of
 from .torch.method import Method, Outer, nesterov
@@ -54,9 +54,13 @@ class Callback(lightning.Callback):
         self._batch_size, self._batches, self._count = 0, 0, samples
         self._restored_counts: dict[str, int] = {}
         self._dataset_name = dataset_name
-        self._restored_loop: dict[str, Any] = {}
+        self._opener: Opener | None = None
         self._reader: Reader | None = None
         self._limit: float | None = None  # the trainer's `gradient_clip_val`, while the wrapper has it
+
+    def setup(self, trainer: lightning.Trainer, module: Any, stage: str) -> None:
+        if stage == "fit" and self._dataset_name is not None:
+            self._opener = Opener(trainer, self.peer, self._dataset_name)
 
     def on_save_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
         if self._reader:
@@ -66,9 +70,9 @@ class Callback(lightning.Callback):
         """Lightning restores these after `on_fit_start`, and would end at once if they had reached `max_steps`."""
         progress = checkpoint["loops"]["fit_loop"]["epoch_loop.automatic_optimization.optim_progress"]
         self._restored_counts = progress["optimizer"]["step"]["total"]
-        self._restored_loop = checkpoint["loops"]["fit_loop"]["state_dict"] if trainer.state.fn == "fit" else {}
-        if self._dataset_name is not None:
-            forget_other_streams(self._restored_loop, self._dataset_name)
+        if self._opener:
+            self._opener.restored = checkpoint["loops"]["fit_loop"]["state_dict"]
+            forget_other_streams(self._opener.restored, self._opener.dataset)
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -101,13 +105,20 @@ class Callback(lightning.Callback):
 
     def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
-        restored, self._restored_loop, self._reader = self._restored_loop, {}, None
-        if self._dataset_name is not None and streams_of(trainer):
-            self._reader = Reader(trainer, self.peer, self._dataset_name, self.optimizer, self._size, restored)
+        opener, self._reader = self._end_opening(), None
+        if opener and streams_of(trainer):
+            self._reader = Reader(trainer, opener, self.optimizer, self._size)
+
+    def _end_opening(self) -> Opener | None:
+        opener, self._opener = self._opener, None
+        if opener:
+            opener.close()
+        return opener
 
     def on_fit_end(self, trainer: lightning.Trainer, *_: Any) -> None:
         """Leaves the trainer as it was, for another `fit`."""
         trainer.gradient_clip_val, self._limit = self._limit or trainer.gradient_clip_val, None
+        self._end_opening()
         if self._reader:
             self._reader.close()
 

@@ -1,7 +1,9 @@
 """Has Lightning read streams by their bookmark, which alone says what is new: journal/355-one-reader-of-streams.md."""
 
+import contextlib
 import copy
 import itertools
+import math
 from collections.abc import Callable
 from typing import Any
 
@@ -9,10 +11,11 @@ import lightning
 import torch
 from lightning.fabric.utilities.types import _Stateful
 from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
+from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from .errors import Error
 from .peer import Peer
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, has_lasting_workers, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Order, Place, may_remember, trainer_index
 from .torch.wrapper import Wrapper
 
 STATES = "combined_loader"  # Lightning's key for those of the loaders
@@ -36,26 +39,61 @@ def forget_other_streams(restored: dict[str, Any], dataset: str) -> None:
         restored.pop(STATES, None)
 
 
+class Opener:
+    """Lightning begins to read its loaders as it builds them, before any hook. This opens their epoch first."""
+
+    order: Order
+
+    def __init__(self, trainer: lightning.Trainer, peer: Peer, dataset: str) -> None:
+        self._trainer, self.peer, self.dataset = trainer, peer, dataset
+        self._loop: Any = trainer.fit_loop
+        self._reading = contextlib.ExitStack()
+        self.restored: dict[str, Any] = {}  # the state of the fit's loop in any checkpoint
+        self._has_opened = False
+        self._loop.setup_data, self._loop._load_combined_loader_states = self._build, self._open
+
+    def close(self) -> None:
+        for name in ("setup_data", "_load_combined_loader_states"):
+            vars(self._loop).pop(name, None)
+
+    def left_at(self) -> Place:
+        saved = self.restored.get(IN_CHECKPOINTS)
+        return Place(*saved["place"]) if saved else Place(self._trainer.current_epoch)
+
+    def _build(self) -> None:
+        loop = self._loop
+        if self._has_opened and loop._combined_loader_states_to_load:  # `estimated_stepping_batches` came first
+            loop._data_fetcher.teardown()
+            loop._combined_loader = None
+        with self._reading:
+            type(loop).setup_data(loop)
+
+    def _open(self) -> None:
+        """Comes between the building and the reading."""
+        loop = self._loop
+        if not streams_of(self._trainer):
+            type(loop)._load_combined_loader_states(loop)
+            return
+        states, loop._combined_loader_states_to_load = loop._combined_loader_states_to_load, []
+        self.order, self._has_opened = Order(self.peer, self.dataset), True
+        self.order.open(self.left_at().epoch if states else 0)
+        self._reading.enter_context(self.order.generators.lent())
+        if states:  # Lightning would leave them out between epochs
+            loop._combined_loader._load_state_dicts(states)
+
+
 class Reader:
     """Stands between an epoch's loop and its fetcher for one `fit`, and sets the counts of epochs and batches."""
 
-    _fetcher: Any
-
     def __init__(
-        self,
-        trainer: lightning.Trainer,
-        peer: Peer,
-        dataset: str,
-        optimizer: Wrapper,
-        size: Callable[[Any], int],
-        restored: dict[str, Any],
+        self, trainer: lightning.Trainer, opener: Opener, optimizer: Wrapper, size: Callable[[Any], int]
     ) -> None:
-        """`restored` is the state of the fit's loop in any checkpoint."""
-        self._trainer, self._size, self._owner = trainer, size, [dataset, trainer_index()]
+        self._trainer, self._size, self._owner = trainer, size, [opener.dataset, trainer_index()]
         self._loop: Any = trainer.fit_loop
-        saved, progress = restored.get(IN_CHECKPOINTS), self._loop.epoch_loop.batch_progress
-        left_at = Place(*saved["place"]) if saved else Place(trainer.current_epoch)
-        self.bookmark = Bookmark(peer, dataset, optimizer, left_at)
+        if not isinstance(self._fetcher, _PrefetchDataFetcher):
+            raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
+        restored, left_at, progress = opener.restored, opener.left_at(), self._loop.epoch_loop.batch_progress
+        self.bookmark, self._order = Bookmark(opener.peer, opener.dataset, optimizer, left_at), opener.order
         # Loaders that were given their states go on from the checkpoint. Others can only begin an epoch.
         self._are_stateful = all(isinstance(each, _Stateful) for each in streams_of(trainer))
         self._is_restored = STATES in restored and self._are_stateful
@@ -64,67 +102,91 @@ class Reader:
         self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
         every = trainer.reload_dataloaders_every_n_epochs
         is_cut = isinstance(trainer.limit_train_batches, int) and not every
-        self._spans_epochs = is_cut or any(map(has_lasting_workers, streams_of(trainer)))
+        spans_epochs = is_cut or any(map(may_remember, streams_of(trainer)))
         reloaded_in = self._loaded_in(self._place.epoch)
-        opened_in = max(self.bookmark.first.epoch, 0 if saved else left_at.epoch, reloaded_in)
-        self._earlier = range(opened_in, self._place.epoch if self._spans_epochs and not self._is_restored else 0)
-        # The fetcher has read ahead in the checkpoint's epoch. An unbroken fit opens each anew, but for the first.
-        self._has_left_first_epoch = max(left_at, self._place).epoch > 0
+        opened_in = max(self.bookmark.first.epoch, 0 if IN_CHECKPOINTS in restored else left_at.epoch, reloaded_in)
+        self._earlier = range(opened_in, self._place.epoch if spans_epochs and not self._is_restored else 0)
+        # An unbroken fit begins each epoch anew after its hooks, but for the first.
+        self._begun: int | None = left_at.epoch if self._is_restored else 0
+        if left_at.epoch and not self._place.epoch:  # the fetcher has begun while the trainer showed another
+            self._begun = None
         if not self._place.samples:  # the epoch begins, with its hooks
             self._loop.reset_restart_stage()
         if self._place.epoch and every:
             self._reload_as_of(reloaded_in)
         _set(self._loop.epoch_progress.current, self._place.epoch)
         self._run, self._loop.epoch_loop.run = self._loop.epoch_loop.run, self._run_epoch
+        self._announce, self._loop.on_advance_start = self._loop.on_advance_start, self._announce_epoch
 
     def _reload_as_of(self, epoch: int) -> None:
         """The loaders were built for the checkpoint's epoch, and an unbroken fit would have them from this one."""
         if not self._is_restored or self._place == Place(epoch):
             _set(self._loop.epoch_progress.current, epoch)
-            self._is_restored, self._uncounted, self._states = False, 0, None
+            self._is_restored, self._uncounted, self._states, self._begun = False, 0, None, None
             self._loop._last_train_dl_reload_epoch = -float("inf")
             self._loop.setup_data()
         self._loop._last_train_dl_reload_epoch = epoch
 
     def close(self) -> None:
-        self._loop.epoch_loop.run = self._run
+        self._loop.epoch_loop.run, self._loop.on_advance_start = self._run, self._announce
 
-    def _run_epoch(self, fetcher: Any) -> None:
-        if not isinstance(fetcher, _PrefetchDataFetcher):
-            raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
-        self._fetcher, self._place = fetcher, max(self._place, Place(self._trainer.current_epoch))
-        self._skip_earlier_epochs()
-        has_new_workers = not self._is_restored and self._open(self._place.epoch)
-        is_reopened = self._loop.is_resuming and not self._is_restored and self._has_left_first_epoch
-        if is_reopened or (has_new_workers and not self._place.epoch):  # the loop opens any other
-            iter(self)
+    @property
+    def _fetcher(self) -> Any:
+        return self._loop._data_fetcher
+
+    def _announce_epoch(self) -> None:
+        self._skip_earlier_epochs()  # before this one's hooks, which may seed the stream
+        self._announce()
+
+    def _run_epoch(self, _: Any) -> None:
+        self._place = max(self._place, Place(self._trainer.current_epoch))
+        self._begin(self._place.epoch)
         self._loop.epoch_loop.restarting = False  # or it would count on from the checkpoint's batch
         self._run(self)
+        self._order.epoch_read = self._trainer.current_epoch
 
-    def _open(self, epoch: int) -> bool:
-        """Returns whether it has let new loaders' workers go, which started too early to have the epoch's seed."""
-        self.bookmark.open(epoch, keeps_all=self._spans_epochs)
-        new = streams_of(self._trainer) if epoch == self._loaded_in(epoch) else []
-        for loader in filter(has_lasting_workers, new):
-            loader._iterator = None
-        return any(map(has_lasting_workers, new))
+    def _begin(self, epoch: int) -> None:
+        if epoch == self._begun:
+            return
+        if epoch == self._loaded_in(epoch) or epoch != self._order.epoch_read + 1:
+            for loader in streams_of(self._trainer):
+                if getattr(loader, "persistent_workers", False):
+                    loader._iterator = None  # a new loader's workers have started too early to have the epoch's seed
+        self._open(epoch)
+
+    def _open(self, epoch: int) -> None:
+        self._begun = epoch
+        self._order.open(epoch)
+        with self._order.generators.lent():
+            iter(self._fetcher)
 
     def _loaded_in(self, epoch: int) -> int:
         every = self._trainer.reload_dataloaders_every_n_epochs
         return epoch - epoch % every if every else 0
 
     def _skip_earlier_epochs(self) -> None:
-        """A stream may read on where `limit_train_batches` has cut it off, and its workers may draw on."""
-        epochs, self._earlier = self._earlier, range(0)
+        """A stream may read on where `limit_train_batches` has cut it off, and its own generators may draw on."""
+        epochs, self._earlier, trainer = self._earlier, range(0), self._trainer
+        # That hook may have ended the epochs of an endless stream. Any other's end is less than a step from a mark.
+        may_be_cut = self._fetcher.length is None and is_overridden("on_train_batch_start", trainer.lightning_module)
+        most = 2 * self.bookmark.furthest() if epochs and may_be_cut else math.inf
         for epoch in epochs:
-            if self._open(epoch) or epoch > epochs.start:  # the first is open
-                iter(self._fetcher)
-            for _ in itertools.takewhile(lambda index: index < self._trainer.num_training_batches, itertools.count()):
-                if next(self._fetcher, None) is None:
-                    break
+            self._begin(epoch)
+            samples = 0
+            with self._order.generators.lent():
+                for index in itertools.count():
+                    if index >= trainer.num_training_batches or samples > most or not (got := next(self._fetcher, ())):
+                        break
+                    samples += self._samples(got[0]) if may_be_cut else 0
+            self._order.epoch_read = epoch
+
+    def _samples(self, batch: Any) -> int:
+        if batch is None:
+            return 0
+        batch = self._trainer.lightning_module._on_before_batch_transfer(batch)
+        return self._size(self._trainer.strategy.batch_to_device(batch))
 
     def __iter__(self) -> "Reader":
-        iter(self._fetcher)
         return self
 
     def __next__(self) -> Any:
@@ -138,8 +200,7 @@ class Reader:
                 return batch, *indices
             _set(counts, counts.ready + 1)
             if batch is not None:
-                batch = self._trainer.lightning_module._on_before_batch_transfer(batch)
-                self.count(self._size(self._trainer.strategy.batch_to_device(batch)))
+                self.count(self._samples(batch))
 
     fetched = 0  # the loop adds its count of batches to this, when that is 0
 
@@ -152,12 +213,12 @@ class Reader:
         self._is_restored = False
         self._states = copy.deepcopy(fetcher.combined_loader._state_dicts()) if fetcher.batches else None
         try:
-            with self.bookmark.generators.lent():
+            with self._order.generators.lent():
                 return next(fetcher)
         except StopIteration:
             if not may_be_spent:  # by the epoch before
                 raise
-        iter(fetcher)
+        self._open(self._place.epoch)
         return self._fetch()
 
     def count(self, samples: int) -> None:

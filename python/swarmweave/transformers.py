@@ -15,7 +15,7 @@ from .client import log
 from .errors import Error
 from .peer import Peer
 from .torch import Sampler
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, has_lasting_workers, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, may_remember, trainer_index
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
@@ -165,7 +165,7 @@ class Trainer(transformers.Trainer):
         if not self.args.ignore_data_skip:
             self._bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
         loader, bookmark = self.callback_handler.train_dataloader, self._bookmark
-        start = Place() if not bookmark else bookmark.first if has_lasting_workers(loader) else bookmark.place
+        start = Place() if not bookmark else bookmark.first if may_remember(loader) else bookmark.place
         for epoch in itertools.count(start.epoch):
             if hasattr(loader, "set_epoch"):
                 loader.set_epoch(epoch)
@@ -180,10 +180,13 @@ class Trainer(transformers.Trainer):
                 return
 
     def _get_train_sampler(self, *arguments: Any, **settings: Any) -> torch.utils.data.Sampler[int]:
-        if self.args.train_sampling_strategy != "random":
-            raise Error("the swarm deals the samples at random: leave train_sampling_strategy as it is")
-        size = len(super()._get_train_sampler(*arguments, **settings))
-        return Sampler(self.peer, size, seed=self.args.data_seed or 0, name=self.dataset_name)
+        own = super()._get_train_sampler(*arguments, **settings)
+        if type(own) is not torch.utils.data.RandomSampler:
+            raise Error(
+                f"the swarm deals the samples at random, which would replace a {type(own).__name__}: leave "
+                "train_sampling_strategy as it is, or draw the samples in an iterable dataset"
+            )
+        return Sampler(self.peer, len(own.data_source), seed=self.args.data_seed or 0, name=self.dataset_name)
 
     def _clip_grad_norm(self, model: torch.nn.Module) -> None:
         """The average is clipped instead, as one process would clip the whole batch's. Local steps clip their own."""

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import torch
 import transformers
+from test_blind_spots import Symptom, known_bug
 
 from swarmweave import Error, WrongRecipe
 from swarmweave.lightning import Callback
@@ -220,6 +221,19 @@ def test_a_loader_is_not_given_the_state_of_another_stream(swarm_of, tmp_path, m
     assert trainer.model.weight.tolist() == [2, 2, 1, 1] + [0] * 8
 
 
+def test_another_trainers_own_sampler_is_declined(swarm_of, tmp_path):
+    class Balancing(transformers.Trainer):
+        def _get_train_sampler(self, *_):
+            return torch.utils.data.WeightedRandomSampler(range(SIZE), 4)
+
+    args, both = (
+        transformers.TrainingArguments(tmp_path, max_steps=1, use_cpu=True),
+        type("Both", (Trainer, Balancing), {}),
+    )
+    with pytest.raises(Error, match="WeightedRandomSampler"):
+        both(Tally(), args, train_dataset=list(Stream()), peer=swarm_of(None, "ada")[1]).train()
+
+
 def join(samples):
     return {"x": sum(sample["x"] for sample in samples)[None]}
 
@@ -311,6 +325,182 @@ def test_also_if_it_shuffles_each_shard_with_the_generator_of_the_models_dropout
         else:
             uses = fit(ada, steps, stream=Sharded).model.weight.tolist()
         assert sorted(uses) == sorted(first(steps))
+
+
+class SizedShards(Sized):
+    def __iter__(self):
+        for shard in torch.eye(SIZE).split([5, 7]):
+            yield from ({"x": row} for row in shard[torch.randperm(len(shard))])
+
+
+class Shards(Stream):
+    __iter__ = SizedShards.__iter__
+
+
+class Replaying(Resumable):
+    """Finds its place again by reading up to it."""
+
+    def __iter__(self):
+        start = vars(self).pop("start", 0)
+        for read, batch in enumerate(torch.utils.data.DataLoader.__iter__(self), 1):
+            self.read = read
+            if read > start:
+                yield batch
+        self.read = 0
+
+
+@pytest.mark.parametrize("stream", [Shards, SizedShards])
+@pytest.mark.parametrize("loader", [torch.utils.data.DataLoader, Replaying])
+def test_lightning_needs_no_seed_to_keep_a_streams_order(swarm_of, tmp_path, stream, loader):
+    class Drawing(Module):
+        def on_train_epoch_start(self):
+            torch.rand(1)
+
+        def on_train_batch_end(self, *_):
+            torch.rand(1)
+            if self.global_step % 4 == 0:
+                self.trainer.save_checkpoint(file)
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (3, 7, 10, 15, 18, 24):
+        torch.manual_seed(steps)
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET)
+        trainer.fit(Drawing(), loader(stream()), ckpt_path=file if file.exists() else None)
+        assert sorted(trainer.model.weight.tolist()) == sorted(first(steps))
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+@pytest.mark.parametrize("generator", SHUFFLES)
+def test_a_restart_between_epochs_draws_no_earlier_epochs_numbers(swarm_of, tmp_path, generator, resumes):
+    class Random(Stream):
+        def __iter__(self):
+            return ({"x": torch.ones(SIZE), "drawn": torch.as_tensor(SHUFFLES[generator](99))} for _ in range(3))
+
+    class Noting(Module):
+        def training_step(self, batch):
+            seen.append(str(batch.pop("drawn").tolist()))
+            return super().training_step(batch)
+
+    (_, ada), file, seen = swarm_of(None, "ada"), tmp_path / "last.ckpt", []
+    for steps in (3, 6, 9):
+        transformers.set_seed(0)
+        fit(ada, steps, Noting(), file if resumes and file.exists() else None, stream=Random).save_checkpoint(file)
+    assert len(set(seen)) == len(seen) == 9
+
+
+class Remembering(Stream):
+    """Its order follows from its own generator, its count of epochs, and the order before."""
+
+    def __init__(self):
+        self.generator, self.epochs, self.order = random.Random(7), 0, list(range(SIZE))
+
+    def __iter__(self):
+        self.epochs += 1
+        for generator in (random, random.Random(self.epochs)):
+            generator.shuffle(self.order)
+        left = list(self.order)
+        while left:
+            yield {"x": torch.eye(SIZE)[left.pop(self.generator.randrange(len(left)))]}
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_a_stream_that_remembers_its_earlier_epochs_keeps_its_order(swarm_of, tmp_path, framework, resumes):
+    class Watching(Module):
+        def on_train_batch_start(self, *_):
+            pass
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (18, 30, 36):
+        if framework == "Trainer":
+            uses = train(ada, tmp_path, steps, resumes, stream=Remembering)
+        else:
+            trainer = fit(ada, steps, Watching(), file if resumes and file.exists() else None, stream=Remembering)
+            trainer.save_checkpoint(file)
+            uses = trainer.model.weight.tolist()
+        assert sorted(uses) == sorted(first(steps))
+
+
+@known_bug("a-streams-own-generator-is-rewound")
+@pytest.mark.parametrize(("loader", "reloads_every"), [(torch.utils.data.DataLoader, 1), (Replaying, 0)])
+def test_and_one_that_is_reloaded_or_restored(swarm_of, tmp_path, loader, reloads_every):
+    class Loading(Module):
+        def train_dataloader(self):
+            return loader(stream)
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (30, 36):
+        transformers.set_seed(0)
+        stream, settings = Remembering(), {"reload_dataloaders_every_n_epochs": reloads_every, **QUIET}
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **settings)
+        trainer.fit(module := Loading(), ckpt_path=file if file.exists() else None)
+        trainer.save_checkpoint(file)
+    assert (module.weight.sum(), module.weight.min() >= 2) == (36, True)
+    if module.weight.tolist() != first(36):
+        raise Symptom
+
+
+def test_so_does_one_that_a_hook_seeds_for_each_epoch(swarm_of):
+    class Seeding(Module):
+        def on_train_epoch_start(self):
+            self.trainer.train_dataloader.dataset.__init__()
+            self.trainer.train_dataloader.dataset.generator.seed(self.current_epoch)
+
+    _, ada = swarm_of(None, "ada")
+    for steps in (18, 24):
+        uses = fit(ada, steps, Seeding(), stream=Remembering).model.weight.tolist()
+    assert uses == first(24)
+
+
+def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_of):
+    class Cut(Module):
+        def on_train_batch_start(self, _, index):
+            return -1 if index == 3 else None
+
+    class Circling(Stream):
+        def __iter__(self):
+            return itertools.cycle(super().__iter__())
+
+    _, ada = swarm_of(None, "ada")
+    fit(ada, 5, Cut(), stream=Circling)
+    assert fit(ada, 9, Cut(), stream=Circling).model.weight.tolist() == [3, 3, 3] + [0] * 9
+
+
+def test_a_loader_gets_its_state_between_epochs_too(swarm_of, tmp_path):
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for epochs in (1, 3):
+        callbacks = [Callback(ada, samples=lambda _: 1)]
+        trainer = lightning.Trainer(max_epochs=epochs, limit_train_batches=3, callbacks=callbacks, **QUIET)
+        trainer.fit(Module(), Endless(), ckpt_path=file if file.exists() else None)
+        trainer.save_checkpoint(file)
+    assert trainer.model.weight.tolist() == first(9)
+
+
+def test_a_loader_gets_its_state_though_the_module_has_asked_for_the_number_of_steps(swarm_of, tmp_path):
+    class Asking(Module):
+        def configure_optimizers(self):
+            assert self.trainer.estimated_stepping_batches
+            return super().configure_optimizers()
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (4, 7):
+        trainer = lightning.Trainer(max_steps=steps, max_epochs=9, callbacks=[Callback(ada)], **QUIET)
+        trainer.fit(Asking(), Resumable(Stream()), ckpt_path=file if file.exists() else None)
+        trainer.save_checkpoint(file)
+    assert trainer.model.weight.tolist() == first(7)
+
+
+def test_a_stream_that_can_be_read_only_once_loses_no_batch(swarm_of):
+    class Once(Stream):
+        def __init__(self):
+            self.rows = super().__iter__()
+
+        def __iter__(self):
+            return self.rows
+
+    _, ada = swarm_of(None, "ada")
+    for steps in (3, 7):
+        assert fit(ada, steps, stream=Once).model.weight.tolist() == first(steps)
 
 
 @pytest.mark.parametrize(("fetched", "computed"), [(3, 0), (0, 3), (3, 3)])

@@ -14,22 +14,21 @@ import torch
 
 from ..errors import Error
 from ..peer import SOCKET, Peer
-from .generators import Generators
+from .generators import Generators, branch
 from .wrapper import Wrapper
 
 FILE = "streams.sqlite"
 # Under this key a framework's checkpoint has a copy of the place, for a peer whose folder has none.
 IN_CHECKPOINTS = "swarmweave_stream"
-KEPT_EPOCHS = 64  # whose random numbers a restart can draw again, as after a rewind
 
 
 def trainer_index() -> int:
     return int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
 
 
-def has_lasting_workers(loader: object) -> bool:
-    """Their generators go on from epoch to epoch, out of our reach, so a restart skips all the earlier epochs too."""
-    return bool(getattr(loader, "persistent_workers", False))
+def may_remember(loader: object) -> bool:
+    """Whether an order may depend on earlier epochs, which a restart must then read. New workers have a fresh copy."""
+    return bool(getattr(loader, "persistent_workers", False) or not getattr(loader, "num_workers", 0))
 
 
 def _folder(peer: Peer) -> Path:
@@ -43,34 +42,23 @@ class Place(NamedTuple):
     samples: int = 0  # that have been read in it
 
 
-class Bookmark:
-    """Notes in the peer's folder how far each step has read. A machine's trainers have a folder each.
+class Order:
+    """Notes in the peer's folder the random numbers that each epoch of a stream began with."""
 
-    `place` begins where the steps that are in the model have left it, or at `first` if the folder knows of none.
-    """
-
-    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
-        status = peer.status()
-        self._path, self._stream, self._optimizer = _folder(peer) / FILE, f"{status.id} {dataset}", optimizer
+    def __init__(self, peer: Peer, dataset: str) -> None:
+        self._path, self._stream = _folder(peer) / FILE, f"{peer.status().id} {dataset}"
         with self._marks() as marks:
-            marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
             marks.execute("CREATE TABLE IF NOT EXISTS draws (stream, epoch, generators, PRIMARY KEY (stream, epoch))")
-            marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?)", (self._stream, *first))
-        step = optimizer.steps
-        self.first, self.place = self._after(0), self._after(step)
-        # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
-        # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
-        is_unbegun = status.ready and not (status.begun or status.handed_in) and status.step <= optimizer.next_step
-        self._standing = step + 1, self._after(step + (not is_unbegun))
         self.generators = Generators()
+        self.epoch_read = -1  # the last that this process has read to its end
 
-    def open(self, epoch: int, *, keeps_all: bool = False) -> None:
+    def open(self, epoch: int) -> None:
         """Sets the global generators as they were when that epoch was first opened, since they may decide its order."""
+        if epoch not in (0, self.epoch_read + 1):  # the script's seed would give it an earlier epoch's numbers
+            branch(epoch)
         now = [torch.get_rng_state(), random.getstate(), np.random.get_state(legacy=False)]
         key, text = (self._stream, epoch), json.dumps(now, default=lambda array: array.tolist())
         with self._marks() as marks:
-            if not keeps_all:
-                marks.execute("DELETE FROM draws WHERE stream = ? AND epoch <= ? - ?", (*key, KEPT_EPOCHS))
             marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, text))
             [text] = marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()
         torchs, (version, words, spare), numpys = json.loads(text)
@@ -81,14 +69,43 @@ class Bookmark:
 
     def read(self, epoch: int, loader: Iterable[Any]) -> Iterator[Any]:
         """Gives an epoch's batches, in the order that they first had."""
-        self.open(epoch, keeps_all=has_lasting_workers(loader))
+        self.open(epoch)
         batches, end = iter(loader), object()
         while True:
             with self.generators.lent():
                 batch = next(batches, end)
             if batch is end:
+                self.epoch_read = epoch
                 return
             yield batch
+
+    @contextlib.contextmanager
+    def _marks(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with contextlib.closing(sqlite3.connect(self._path)) as marks, marks:
+                yield marks
+        except sqlite3.Error as error:
+            raise Error(f"the place in this dataset cannot be kept in {self._path}: {error}") from error
+
+
+class Bookmark(Order):
+    """Notes in the peer's folder how far each step has read. A machine's trainers have a folder each.
+
+    `place` begins where the steps that are in the model have left it, or at `first` if the folder knows of none.
+    """
+
+    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
+        super().__init__(peer, dataset)
+        status, self._optimizer = peer.status(), optimizer
+        with self._marks() as marks:
+            marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
+            marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?)", (self._stream, *first))
+        step = optimizer.steps
+        self.first, self.place = self._after(0), self._after(step)
+        # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
+        # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
+        is_unbegun = status.ready and not (status.begun or status.handed_in) and status.step <= optimizer.next_step
+        self._standing = step + 1, self._after(step + (not is_unbegun))
 
     def note(self) -> None:
         """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
@@ -110,6 +127,11 @@ class Bookmark:
         is_new, self.place = place > self.place, max(place, self.place)
         return is_new
 
+    def furthest(self) -> int:
+        """The most samples that any step has ended on, in any epoch."""
+        with self._marks() as marks:
+            return int(marks.execute("SELECT MAX(samples) FROM marks WHERE stream = ?", (self._stream,)).fetchone()[0])
+
     def _next_step(self) -> int:
         return self._optimizer.steps + self._optimizer.steps_under_way + 1
 
@@ -117,11 +139,3 @@ class Bookmark:
         last = "SELECT epoch, samples FROM marks WHERE stream = ? AND step <= ? ORDER BY step DESC LIMIT 1"
         with self._marks() as marks:
             return Place(*marks.execute(last, (self._stream, step)).fetchone())
-
-    @contextlib.contextmanager
-    def _marks(self) -> Iterator[sqlite3.Connection]:
-        try:
-            with contextlib.closing(sqlite3.connect(self._path)) as marks, marks:
-                yield marks
-        except sqlite3.Error as error:
-            raise Error(f"the place in this dataset cannot be kept in {self._path}: {error}") from error

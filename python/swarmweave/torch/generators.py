@@ -32,6 +32,12 @@ def _states() -> list[bytes]:
     return [pickle.dumps(generator.get()) for generator in _GLOBAL]
 
 
+def branch(number: int) -> None:
+    """Gives the global generators numbers that follow from their own, and are others for each `number`."""
+    for generator, state in zip(_GLOBAL, _states(), strict=True):
+        generator.seed(zlib.crc32(state, number))
+
+
 class Generators:
     """Gives a stream the numbers that it would draw if nothing ran between its fetches, as in a restart's skipping."""
 
