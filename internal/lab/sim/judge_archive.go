@@ -104,7 +104,8 @@ func (j *judge) noteStall(stage uint32, lasts time.Duration) {
 	if clock := j.clocks[key]; clock != nil && clock.epoch == w.ledger.epoch && w.now-clock.startedAt > 2*lasts && j.isQuiet(w.now-clock.startedAt) {
 		j.violate(deadlines, "stage %d begins to wait for the archive %v into its round", stage, w.now-clock.startedAt)
 	}
-	if len(w.crew(stage)) >= copiesOnDisk && j.isQuiet(w.hardEnd()) && w.now > warmUp && len(w.ledger.receipt(int(stage), key.step-1).GetMembers()) >= copiesOnDisk {
+	staying := slices.DeleteFunc(w.crew(stage), func(p *peer) bool { return p.leaving })
+	if len(staying) >= copiesOnDisk && j.isQuiet(w.hardEnd()) && w.now > warmUp && len(w.ledger.receipt(int(stage), key.step-1).GetMembers()) >= copiesOnDisk {
 		j.violate(deadlines, "stage %d waits for the archive, though it has three sound disks", stage)
 	}
 	j.stalls[key] = span{cmp.Or(j.stalls[key].from, w.now-lasts), w.now + lasts}
