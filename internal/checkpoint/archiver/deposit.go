@@ -91,8 +91,8 @@ func (d *Deposit) is(result *pb.Snapshot) bool {
 // would fetch their results again. An error is the host's, and the work is to be done all the same.
 func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	s := a.stages[index]
-	defer func() {
-		s.Shelf.Yields = slices.ContainsFunc(a.stages, func(other *Stage) bool { return other.fetching != nil && other.advice.Deposit != nil })
+	defer func() { // a stage's first state is as urgent as any deposit, as that stage waits for it
+		s.Shelf.Yields = len(s.states()) > 0 && slices.ContainsFunc(a.stages, func(other *Stage) bool { return other.fetching != nil && other.advice.Deposit != nil })
 	}()
 	s.deposits = slices.DeleteFunc(s.deposits, func(d *Deposit) bool { return a.decide(s, d) })
 	offer := s.advice.Deposit.GetSnapshot()
