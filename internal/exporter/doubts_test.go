@@ -154,3 +154,18 @@ func TestDamageHidesNoDoubt(t *testing.T) {
 		testkit.Check(t, refusal(0))
 	}
 }
+
+func TestOneVolunteersStateIsRefusedOnceTheLedgerNoLongerNamesIt(t *testing.T) {
+	for basis, isRefused := range map[pb.Checkpoint_Basis]bool{pb.Checkpoint_BASIS_ONCE: true, pb.Checkpoint_BASIS_SINGLE: true, pb.Checkpoint_BASIS_TWO_KEYS: false} {
+		a := newArchive(t)
+		a.checkpointBy(basis, 16)
+		for _, a.unnamed = range [][]uint32{nil, {0}} {
+			model, verdict, err := exporter.Choose(t.Context(), a.Store, archivestore.Choice{}, a.Ledger)
+			testkit.Check(t, err)
+			if err = exporter.Refusal(model, verdict); (err != nil) != (isRefused && a.unnamed != nil) {
+				t.Errorf("%v, with the unnamed stages %v: %v", basis, a.unnamed, err)
+			}
+			model.Close()
+		}
+	}
+}

@@ -33,6 +33,7 @@ type archive struct {
 	outage     error
 	hasEnded   bool
 	disputes   []*pb.Checkpoints_Dispute
+	unnamed    []uint32
 }
 
 func newArchive(t *testing.T) *archive {
@@ -47,7 +48,7 @@ func newArchive(t *testing.T) *archive {
 func (a *archive) start(store archivestore.Store) {
 	a.Exporter = &exporter.Exporter{Store: store, To: filepath.Join(store.Dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler)}
 	a.Ledger = func(_ context.Context, model []*pb.Snapshot) (exporter.Verdict, error) {
-		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}, Disputes: a.disputes, IsLive: !a.hasEnded}
+		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}, Disputes: a.disputes, Unnamed: a.unnamed, IsLive: !a.hasEnded}
 		if model[0].Step == a.lostStep {
 			verdict.Traces[0] = history.ErrLost
 		}

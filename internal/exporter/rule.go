@@ -22,6 +22,8 @@ type Verdict struct {
 	IsLive bool
 	// Disputes are any archive's, and may be about steps that were given up.
 	Disputes []*pb.Checkpoints_Dispute
+	// Unnamed are the stages whose files no checkpoint names.
+	Unnamed []uint32
 	// Unanswered is why there are only the receipts in the archive's folder to go by, or nil.
 	Unanswered error
 }
@@ -108,6 +110,12 @@ func Refusal(model archivestore.Model, verdict Verdict) error {
 			"Start the archive again, and export once `status` names a step", model.Step)
 	case model.PassedOver() != "":
 		return errors.New(model.PassedOver())
+	}
+	for _, stage := range verdict.Unnamed {
+		if state := model.Stages[stage]; state.Basis == pb.Checkpoint_BASIS_SINGLE || state.Basis == pb.Checkpoint_BASIS_ONCE {
+			return fmt.Errorf("stage %d's state of step %d rests on one volunteer, and the ledger no longer names it: another computation has differed, or has taken its place. "+
+				"Keep the archive running, and see `swarmweave status`", stage, state.Snapshot.Step)
+		}
 	}
 	return verdict.Objection(model.Snapshots())
 }

@@ -41,6 +41,7 @@ func TestOnlyTheLeaderStoresACheckpointAndASettledOneStands(t *testing.T) {
 	term := testkit.Must(l.Claim(ctx))
 	wantError(t, old.StoreCheckpoint(ctx, checkpointOf(1, "late", true)), records.ErrDeposed)
 	wantError(t, old.ForgetCheckpoint(ctx, settled), records.ErrDeposed)
+	testkit.Check(t, term.ForgetCheckpoint(ctx, checkpointOf(2, "one key's", false))) // it comes late
 	wantCheckpoints(t, testkit.Must(term.Checkpoints(ctx)), settled, later)
 	wantCheckpoints(t, testkit.Must(l.Checkpoints(ctx, 3)), later)
 	testkit.Check(t, term.ForgetCheckpoint(ctx, settled))

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -55,7 +57,9 @@ func judgeWith(ctx context.Context, client pb.CoordinatorClient, seen []*pb.Test
 		receipt, err := outcome(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
 		return receipt, asHistoryError(err)
 	}
+	oldest := uint64(math.MaxInt64)
 	for _, s := range model {
+		oldest = min(oldest, s.Step)
 		last, err := outcome(&pb.OutcomeRequest{Stage: s.Stage, Exact: true, Last: true, Testimonies: seen})
 		if err != nil && status.Code(err) != codes.NotFound { // or else the stage has decided no step
 			return v, err
@@ -67,7 +71,12 @@ func judgeWith(ctx context.Context, client pb.CoordinatorClient, seen []*pb.Test
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reply, err := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{FromStep: math.MaxInt64})
+	reply, err := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{FromStep: oldest})
+	for _, s := range model {
+		if !slices.ContainsFunc(reply.GetCheckpoints(), func(record *pb.Checkpoint) bool { return checkpoint.FileOf(record, s) != nil }) {
+			v.Unnamed = append(v.Unnamed, s.Stage)
+		}
+	}
 	v.IsLive, v.Disputes = reply.GetRunIsLive(), reply.GetDisputes()
 	return v, err
 }

@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -35,11 +36,15 @@ func (t *Term) StoreCheckpoint(ctx context.Context, record *pb.Checkpoint) error
 	return t.refusal(result, "step %d of stage %d is not decided, or has a settled checkpoint", record.Step, stage)
 }
 
-// ForgetCheckpoint deletes a record. It fails, and may be repeated, as Commit does.
+// ForgetCheckpoint deletes a record, but no settled one that has taken its place. It fails, and may be repeated, as Commit does.
 func (t *Term) ForgetCheckpoint(ctx context.Context, record *pb.Checkpoint) error {
-	result, err := t.Book.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", t.Epoch)},
-		[]clientv3.Op{clientv3.OpDelete(checkpointKey(record)), clientv3.OpDelete(settledKey(record))}, nil)
-	if err == nil && !result.Succeeded {
+	conditions := []clientv3.Cmp{is(epochKey, "=", t.Epoch)}
+	if !record.Settled {
+		conditions = append(conditions, unwritten(settledKey(record)))
+	}
+	deletions := []clientv3.Op{clientv3.OpDelete(checkpointKey(record)), clientv3.OpDelete(settledKey(record))}
+	result, err := t.Book.store.Try(ctx, conditions, deletions, []clientv3.Op{clientv3.OpGet(epochKey)})
+	if err == nil && !result.Succeeded && errors.Is(t.refusal(result, "it is settled"), ErrDeposed) {
 		return ErrDeposed
 	}
 	return err
