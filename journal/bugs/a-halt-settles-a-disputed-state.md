@@ -8,7 +8,7 @@
 
 **Cause.** The lone member's checkpoint wiped the disagreement out, and the halt did not ask about it.
 
-**Fix.** A disagreement stands until that state is settled or left behind, or the key is revoked. `status` names it. That a new leader knows nothing of it is [another bug](a-disputes-survivor-is-exported.md).
+**Fix.** A disagreement stands until that state is settled or left behind, or the key is revoked. `status` names it. A new leader knows nothing of it, and so [waits for every member of the step](a-disputes-survivor-is-exported.md).
 
 **Test.** `TestAHaltSettlesNoStateThatOneWhoHasFallenSilentHadDisputed`.
 

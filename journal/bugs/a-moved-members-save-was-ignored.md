@@ -8,7 +8,7 @@
 
 **Cause.** A peer reported only the saves of its present stage.
 
-**Fix.** It reports all. Beside a single candidate, a moved member is the author, and the other compares. It cannot replay, so it has one try.
+**Fix.** It reports all. Beside a single candidate, a moved member is the author, and the other compares. It cannot replay, so [it is tried against two others at most](a-last-checkpoint-misses-its-savers.md).
 
 **Test.** `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone`.
 

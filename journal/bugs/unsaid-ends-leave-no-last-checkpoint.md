@@ -13,4 +13,6 @@ No peer can apply a result, and no later step has a sketch, so all that the peer
 
 **Not built.** `swarmweave volunteer` could start a trainer again for the replay. The PyTorch client says `last` unless it fails or is killed, so that would restart what has just crashed, or was told to stop.
 
-**Test.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` is expected to fail.
+Of a large state only three save the last step, so two mishaps among five trainers do it too (`states --heavy --target` 801018416).
+
+**Tests.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` and `TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep` are expected to fail.

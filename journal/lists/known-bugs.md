@@ -132,7 +132,7 @@ The proofs and later finds that are not fixed.
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [A trainer that checks no `result_sum` can read a damaged result](../bugs/an-unchecked-result-can-be-damaged.md) | `test_a_trainer_that_checks_no_sum_reads_no_damaged_result` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
-| [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement` |
+| [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [A new leader forgets the open step's goodbyes](../bugs/a-new-leader-forgets-goodbyes.md) | `TestGoodbyesOutliveTheirLeader` |

@@ -34,7 +34,7 @@ func (l *line) open(step uint64) {
 	// Trainers replay once for each name, so it stays the same if the step is tried again.
 	for _, s := range l.members {
 		if s.check != nil {
-			s.overtaken, s.overtakenIn = s.team, l.id
+			s.overtaken, s.overtakenIn = s.team, l.attempt
 		}
 		s.part = part{}
 	}
@@ -93,19 +93,21 @@ func (l *line) rests(now time.Time) bool {
 		least = largeRestsAfter
 	}
 	return l.isEnding() || now.Sub(l.changedTime) > max(least, 3*l.stepTakes()) ||
-		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isDeserted() || s.isTied() })
+		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isOrphaned() || s.isTied() })
 }
 
 // isTied reports whether the replicas still differ after a replay, which only a nearer checkpoint may end.
 func (s *stage) isTied() bool { return len(s.last.GetTie()) > 0 && s.last.Aborts() > 1 }
 
-// isDeserted reports whether no volunteer of the stage answers, though all have had the time to.
-func (s *stage) isDeserted() bool {
-	return !s.view.Incomplete && !slices.ContainsFunc(s.peers, func(p *Peer) bool { return !p.Archive })
+// isOrphaned reports whether no volunteer that made the present state answers, though all have had the time to.
+func (s *stage) isOrphaned() bool {
+	return !s.view.Incomplete && !slices.ContainsFunc(s.peers, func(p *Peer) bool { return !p.Archive && s.hasTrained(p, s.changedAt()) })
 }
 
-// IsDeserted is the same for a stage's index.
-func (r *Registrar) IsDeserted(stage int) bool { return r.stages[stage].isDeserted() }
+// IsDeserted is the same for all the volunteers of a stage.
+func (r *Registrar) IsDeserted(stage int) bool {
+	return !r.view.Incomplete && !slices.ContainsFunc(r.stages[stage].peers, func(p *Peer) bool { return !p.Archive })
+}
 
 // isEnding reports whether the last step is the last for some time to come.
 func (l *line) isEnding() bool {
@@ -139,12 +141,14 @@ func (s *stage) hasState(p *Peer) bool {
 func (l *line) tick(now time.Time) {
 	for _, s := range l.members {
 		s.heedLateVerdict(now)
+		s.hearDissent(now)
 	}
 	l.tendRewind(now)
 	l.accept()
 	if l.settleBoundary(); l.writing != nil || l.rewind.isConfirmed {
 		return
 	}
+	l.withdraw()
 	l.breakDeadlock(now)
 	if step := l.dueStep(now); step != l.step {
 		l.open(step)

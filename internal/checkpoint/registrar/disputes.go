@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -64,20 +65,90 @@ func (l *line) breakDeadlock(now time.Time) {
 		})
 		if len(parties) > 0 && len(s.teams(step)) == 0 && !slices.ContainsFunc(parties, func(p *Peer) bool { return !s.isRested(now, p.id()) }) {
 			l.disagreements++
-			l.open(l.step)
+			due := l.step
+			l.open(step)
 			s.disagree(now, "their sketches differ", parties...)
+			l.open(due)
 		}
 	}
 }
 
-// isChallenged reports whether a key must not be believed alone for a step. Silence ends no disagreement, and no tie.
-func (s *stage) isChallenged(p *Peer, step uint64) bool {
-	for id, f := range s.faults {
-		if id != p.id() && f.disagreedIn != 0 && f.news > 0 && f.step >= step {
-			return true
+// A party is a key whose state of a step has differed from another's, when the stage had come as far as lastStep.
+type party struct {
+	name           string
+	step, lastStep uint64
+}
+
+// implicate makes a key a party, and has it replay.
+func (s *stage) implicate(now time.Time, p *Peer, in attempt) {
+	s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = in.id, now })
+	s.parties[p.id()] = party{p.Name, max(in.step, s.parties[p.id()].step), s.decided()}
+	if record := s.newest(); record != nil && !record.Settled && in.step <= record.Step && authorAlone(s.fileIn(record)) != 0 {
+		s.refuted = record
+	}
+}
+
+// hearDissent holds the volunteers' saves against the newest checkpoint, if that rests on a key which no team can have any more.
+func (s *stage) hearDissent(now time.Time) {
+	record := s.newest()
+	if record == nil || record.Settled || record == s.refuted {
+		return
+	}
+	file := s.fileIn(record)
+	able := those(s.peers, func(p *Peer) bool { return s.isCandidate(p, record.Step) })
+	for _, p := range able {
+		if !p.Archive && differ(s.saveOf(p, record.Step).GetSketch(), file.Sketch) && authorAlone(file) != 0 && find(able, authorAlone(file)) == nil {
+			s.implicate(now, p, attempt{id: s.id, step: record.Step})
+			s.difference = "the sketch is unlike that of a lone member's checkpoint"
 		}
 	}
-	return p.leavesInDoubt() || slices.ContainsFunc(s.last.GetTie(), func(party *pb.Volunteer) bool { return party.Id != p.id() && !s.revoked[party.Id] })
+}
+
+// withdraw takes a refuted record out of the ledger, so that nobody exports it. It stays while it may be the only way to its step.
+func (l *line) withdraw() {
+	record := l.refuted
+	isNeeded := func(s *stage) bool { return !s.proof.Replaces(record.Step) }
+	if record != nil && record == l.newest() && !slices.ContainsFunc(l.members, isNeeded) && !slices.Contains(l.boundarySteps(), record.Step) {
+		l.forget(slices.Index(l.records, record))
+		l.review()
+	}
+}
+
+// acquit ends the disagreements that a sound checkpoint has passed, or from which the stage has trained on to any.
+// That two agree on an earlier state says nothing of a later one.
+func (s *stage) acquit(record *pb.Checkpoint) {
+	maps.DeleteFunc(s.parties, func(_ uint64, p party) bool {
+		return record.Step > p.lastStep || record.Step >= p.step && authorAlone(s.fileIn(record)) == 0
+	})
+}
+
+// opponents names the keys that have differed from one on a step, or may have. Silence ends no disagreement, and no tie.
+// The ledger has no record of a disagreement, so any member of a step from before the takeover may have had one.
+func (s *stage) opponents(id, step uint64) (names []string) {
+	add := func(other uint64, name string, opposes bool) {
+		if opposes && other != id && !s.revoked[other] {
+			names = append(names, name)
+		}
+	}
+	for other, p := range s.parties {
+		add(other, p.name, step <= p.lastStep)
+	}
+	for _, tied := range s.last.GetTie() {
+		add(tied.Id, tied.Name, true)
+	}
+	for _, m := range s.receipts[step].GetMembers() {
+		add(m.Id, m.Name, step <= s.tookOverAt)
+	}
+	return names
+}
+
+// isChallenged reports whether a key must not be believed alone for a step.
+func (s *stage) isChallenged(id, step uint64) bool { return len(s.opponents(id, step)) > 0 }
+
+// isContested is the same for the author of the present state's checkpoint, if that rests on one key.
+func (s *stage) isContested() bool {
+	author := authorAlone(s.fileIn(s.newest()))
+	return author != 0 && (s.receipts[s.changedAt()] == nil || s.isChallenged(author, s.changedAt()))
 }
 
 func (s *stage) stands(objection *pb.Verdict) bool {

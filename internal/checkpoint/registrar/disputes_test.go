@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -111,6 +112,105 @@ func TestTheSurvivorOfADisagreementWritesNoCheckpoint(t *testing.T) {
 }
 
 func TestANewLeaderDoesNotBelieveTheSurvivorOfADisagreement(t *testing.T) {
-	testkit.KnownBug(t, "a-disputes-survivor-is-exported", "its file is written")
 	wantNoCheckpointByTheSurvivor(t, (*swarm).takeOver)
+}
+
+func TestANewLeaderNamesTheMemberWithoutWhomItBelievesNoOther(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(3)
+	s.peers[1].dead = true
+	s.takeOver()
+	if s.pass(5 * time.Minute); len(s.written) > 0 || fmt.Sprint(s.Glance(0).Failing) != "[peer-2]" {
+		t.Fatalf("the ledger has %v, and it shows %v", s.written, s.Glance(0))
+	}
+	s.Revoke(2)
+	s.pass(time.Minute)
+	s.expect("3 SINGLE?")
+}
+
+func TestANewLeaderBelievesASurvivorThatHasMadeAStepOfItsOwn(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(3)
+	s.peers[1].dead = true
+	s.takeOver()
+	s.train(1)
+	s.takeOver()
+	s.pass(time.Minute)
+	s.expect("4 SINGLE?")
+}
+
+func TestAgreeingOnAnEarlierStepEndsNoDisagreementOnALaterOne(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.peers[0].lie = func(save *pb.Save) {
+		if save.Snapshot.Step == 4 {
+			save.Snapshot.Digest, save.Sketch = []byte("wrong"), sketchOf(2)
+		}
+	}
+	s.train(4)
+	for len(s.written) == 0 {
+		s.pass(beat)
+	}
+	s.peers[1].dead = true
+	s.pass(5 * time.Minute)
+	s.expect("2 TWO_KEYS")
+	if names := s.Glance(0).Disagreeing; len(names) != 2 {
+		t.Errorf("the organiser is told of %q", names)
+	}
+	s.Revoke(2)
+	s.pass(time.Minute)
+	s.expect("2 TWO_KEYS", "4 SINGLE?")
+}
+
+func TestATieKeepsOutALoneMembersFileThatWasAlreadyAgreed(t *testing.T) {
+	s := newSwarm(t, 1)
+	archive := s.archive(false)
+	archive.mute = true // so the record waits for its copy
+	s.train(3)
+	for s.advice(archive).Take == nil {
+		s.pass(beat)
+	}
+	s.decide(func(r *pb.Receipt) {
+		r.Aborted, r.Members, r.Sketch, r.Tie = "tied", nil, nil, []*pb.Volunteer{{Id: 1}, {Id: archive.Holder.Id}}
+	})
+	archive.mute = false
+	s.pass(time.Minute)
+	s.expect()
+}
+
+func TestALoneMembersCheckpointIsWithdrawnOnceANewcomerDiffers(t *testing.T) {
+	for _, c := range []struct{ hasLeft, hasOtherWay bool }{{false, true}, {true, true}, {false, false}} {
+		s := newSwarm(t, 1)
+		s.train(3)
+		s.pass(time.Minute)
+		s.expect("3 SINGLE?")
+		newcomer := s.join(0)
+		newcomer.lie = func(save *pb.Save) { save.Sketch = sketchOf(2) }
+		s.save(newcomer, 3)
+		for _, p := range s.peers {
+			if c.hasOtherWay {
+				p.Spans = []*pb.Span{{ToStep: 3}}
+			}
+		}
+		s.peers[0].dead = c.hasLeft
+		s.pass(time.Minute)
+		newcomer.dead = true
+		s.pass(time.Minute)
+		if (len(s.written) == 0) != c.hasOtherWay {
+			t.Errorf("%+v: the ledger has %v", c, s.written)
+		}
+	}
+}
+
+func TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered(t *testing.T) {
+	testkit.KnownBug(t, "a-disputes-survivor-is-exported", "its file is written")
+	s := newSwarm(t, 2)
+	s.peers[0].wrong, s.peers[1].idle = true, true
+	s.train(3)
+	s.pass(time.Minute)
+	s.expect()
+	s.peers[0].CannotReplay, s.peers[1].dead = true, true
+	s.takeOver()
+	if s.pass(5 * time.Minute); len(s.written) > 0 {
+		t.Error("its file is written")
+	}
 }

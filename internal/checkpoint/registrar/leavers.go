@@ -52,7 +52,7 @@ func (s *stage) isWanted(p *Peer, step uint64) bool {
 func (s *stage) heirs() []*Peer {
 	heirs := slices.Concat(s.custodians, those(s.view.Absent, func(p *Peer) bool { return p.Stage == int(s.index) }))
 	mayCome := func(planned int) bool { return planned < 0 || planned == int(s.index) }
-	isToBeRefilled := len(heirs) == 0 && (len(s.view.Staying) >= len(s.stages) || slices.ContainsFunc(s.view.Staying, mayCome))
+	isToBeRefilled := len(s.custodians) == 0 && (len(s.view.Staying) >= len(s.stages) || slices.ContainsFunc(s.view.Staying, mayCome))
 	if s.view.Incomplete || isToBeRefilled {
 		heirs = append(heirs, &Peer{Standing: &pb.Standing{}})
 	}

@@ -153,3 +153,11 @@ func TestALeaverDoesNotWaitForAnArchivesReplay(t *testing.T) {
 	s.train(2)
 	s.wantNeeded(false, "four stay, and the archive computes the step again")
 }
+
+func TestASilentArchivesLastWordDoesNotStandInForANewcomer(t *testing.T) {
+	s, leaver := loneLeaver(t, 1, 2)
+	s.view.Absent = []*registrar.Peer{{Standing: &pb.Standing{Saved: leaver.Saved, Spans: leaver.Spans}, Archive: true}}
+	s.wantNeeded(false, "nobody else could take its files")
+	s.view.Staying = []int{1, 1}
+	s.wantNeeded(true, "a plan will move one of the other stage there")
+}

@@ -50,6 +50,9 @@ const (
 
 // advance does what the peers' latest reports allow.
 func (s *stage) advance(now time.Time) outcome {
+	if author := find(s.stock, s.author); s.isLone() && (author == nil || !author.Archive) && s.isChallenged(s.author, s.step) {
+		s.part = part{} // a tie has come since the draw
+	}
 	if s.file != nil {
 		if s.take = s.source(snapshotOf(s.step, s.file)); len(s.take.Holders) > 0 {
 			return pending
@@ -164,7 +167,7 @@ func (s *stage) objection(author, checker *Peer) string {
 
 func (s *stage) disagree(now time.Time, why string, parties ...*Peer) outcome {
 	for _, p := range slices.Compact(parties) {
-		s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = s.id, now })
+		s.implicate(now, p, s.attempt)
 	}
 	s.difference = why
 	return disagreed
@@ -173,13 +176,13 @@ func (s *stage) disagree(now time.Time, why string, parties ...*Peer) outcome {
 // heedLateVerdict has a team replay whose disagreement has come after its attempt.
 func (s *stage) heedLateVerdict(now time.Time) {
 	checker := find(s.stock, s.overtaken.checker)
-	if checker == nil || checker.Verdict.GetAttempt() != s.overtakenIn || checker.Verdict.Agrees || s.overtakenIn == s.id {
+	if checker == nil || checker.Verdict.GetAttempt() != s.overtakenIn.id || checker.Verdict.Agrees || s.overtakenIn.id == s.id {
 		return
 	}
 	for _, p := range those(s.peers, func(p *Peer) bool {
-		return (p == checker || p.id() == s.overtaken.author) && s.faults[p.id()].disagreedIn != s.overtakenIn
+		return (p == checker || p.id() == s.overtaken.author) && s.faults[p.id()].disagreedIn != s.overtakenIn.id
 	}) {
-		s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = s.overtakenIn, now })
+		s.implicate(now, p, s.overtakenIn)
 	}
 	s.overtaken = team{}
 }

@@ -162,7 +162,7 @@ func (l *line) store(record *pb.Checkpoint) {
 func (l *line) hasLongBeenAlone(record *pb.Checkpoint) bool {
 	var resultBytes uint64
 	for _, s := range l.members {
-		if resultBytes = max(resultBytes, s.resultBytes()); len(s.disagreeing()) > 1 {
+		if resultBytes = max(resultBytes, s.resultBytes()); len(s.parties) > 1 {
 			return false
 		}
 	}
@@ -215,23 +215,15 @@ func (l *line) settleBoundary() {
 	}
 }
 
-// isContested reports whether somebody has disagreed with the lone author of the newest checkpoint. Silence does not take that back.
-func (s *stage) isContested() bool {
-	author := authorAlone(s.fileIn(s.newest()))
-	for id, f := range s.faults {
-		if author != 0 && id != author && f.disagreedIn != 0 && s.isRecent(f) {
-			return true
-		}
-	}
-	return false
-}
-
 // Named says that the ledger holds a record. Only now is any peer told of it.
 func (r *Registrar) Named(now time.Time, record *pb.Checkpoint) {
 	l := r.lineOf(record)
 	l.writing = nil
 	l.insert(record)
 	l.sift()
+	for _, s := range l.members {
+		s.acquit(record)
+	}
 	if record.Step >= l.step {
 		for _, s := range l.members {
 			s.forgive(now)
@@ -279,7 +271,11 @@ func (l *line) thin() {
 			cheapest, least = i, worth
 		}
 	}
-	l.toDelete = append(l.toDelete, l.records[cheapest])
-	l.records = slices.Delete(l.records, cheapest, cheapest+1)
+	l.forget(cheapest)
+}
+
+func (l *line) forget(index int) {
+	l.toDelete = append(l.toDelete, l.records[index])
+	l.records = slices.Delete(l.records, index, index+1)
 	l.sift()
 }

@@ -96,6 +96,7 @@ type line struct {
 	// records are in order of step. The present ones are those of steps that were not given up.
 	records, present []*pb.Checkpoint
 	writing          *pb.Checkpoint
+	refuted          *pb.Checkpoint   // one machine's, which another computation has contradicted
 	changedTime      time.Time        // when its state last changed
 	gaps             [3]time.Duration // between the last changes
 	attempt
@@ -103,6 +104,7 @@ type line struct {
 	disagreements  uint64
 	isBereft       bool   // nobody who answers leads to some stage's base
 	resumes        bool   // it may yet take up the last leader's attempt
+	tookOverAt     uint64 // what earlier leaders knew of the states up to this step is lost
 	inheritedBelow uint64 // no older release's state of this step or a later one is of use
 }
 
@@ -120,10 +122,11 @@ type stage struct {
 	peers, stock []*Peer
 	ableAt       map[uint64]time.Time // by key: when it was last seen able to save
 	faults       map[uint64]fault     // by key
+	parties      map[uint64]party     // by key
 	difference   string               // that the last disagreement found
 	// overtaken was still comparing when an attempt ended, as for another stage's disagreement.
 	overtaken   team
-	overtakenIn uint64
+	overtakenIn attempt
 	part
 	custody
 	stall
@@ -137,10 +140,10 @@ func New(now time.Time, config Config) *Registrar {
 	for index, last := range config.Last {
 		if index == 0 || !config.Pipelined {
 			took := time.Duration(last.GetElapsedMs()) * time.Millisecond
-			r.lines = append(r.lines, &line{Registrar: r, changedTime: now, gaps: [3]time.Duration{took, took, took}, resumes: true, inheritedBelow: last.GetStep() + 1})
+			r.lines = append(r.lines, &line{Registrar: r, changedTime: now, gaps: [3]time.Duration{took, took, took}, resumes: true, tookOverAt: last.GetStep(), inheritedBelow: last.GetStep() + 1})
 		}
 		l := r.lines[len(r.lines)-1]
-		s := &stage{line: l, index: uint32(index), last: last, receipts: map[uint64]*pb.Receipt{last.GetStep(): last}, ableAt: map[uint64]time.Time{}, faults: map[uint64]fault{}}
+		s := &stage{line: l, index: uint32(index), last: last, receipts: map[uint64]*pb.Receipt{last.GetStep(): last}, ableAt: map[uint64]time.Time{}, faults: map[uint64]fault{}, parties: map[uint64]party{}}
 		s.partedAt, s.audits, s.archived = map[uint64]uint64{}, map[uint64]audit{}, map[uint64][]*pb.Snapshot{}
 		l.members, r.stages = append(l.members, s), append(r.stages, s)
 	}
@@ -313,6 +316,7 @@ func (r *Registrar) Miss(at *pb.Position) { r.Learn(&pb.Receipt{Stage: at.Stage,
 func (r *Registrar) Revoke(id uint64) {
 	r.revoked[id] = true
 	for _, s := range r.stages {
+		delete(s.parties, id)
 		if delete(s.faults, id); s.isDrawn(id) && s.writing == nil {
 			s.part = part{}
 		}

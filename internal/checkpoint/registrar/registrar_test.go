@@ -152,7 +152,6 @@ func TestAMemberComputesAloneOnlyOnceTheOthersOfItsStepAreGone(t *testing.T) {
 	s := newSwarm(t, 2)
 	s.train(3)
 	s.peers[1].dead = true
-	s.takeOver()
 	s.pass(20 * time.Second)
 	s.expect()
 	s.pass(15 * time.Second)

@@ -98,7 +98,7 @@ func (s *swarm) decide(change func(*pb.Receipt)) {
 		}
 		for _, p := range s.peers {
 			if p.Stage == stage && !p.dead && !p.idle && p.Computes {
-				r.Members = append(r.Members, &pb.Receipt_Member{Id: p.Holder.Id, Weight: 1})
+				r.Members = append(r.Members, &pb.Receipt_Member{Id: p.Holder.Id, Name: p.Name, Weight: 1})
 			}
 		}
 		change(r)
@@ -210,6 +210,7 @@ func (s *swarm) pass(span time.Duration) {
 		}
 		records, forgotten := s.Drain()
 		s.forgotten += len(forgotten)
+		s.written = slices.DeleteFunc(s.written, func(record *pb.Checkpoint) bool { return !record.Settled && slices.Contains(forgotten, record) })
 		for _, record := range records {
 			s.check(record)
 			s.written = append(s.written, record)

@@ -134,7 +134,7 @@ func (s *stage) teams(step uint64) (teams []team) {
 		teams = append(teams, team{moved.id(), members[0].id(), pb.Checkpoint_BASIS_TWO_KEYS})
 	} else if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))
-	} else if len(members) == 1 && !s.isChallenged(members[0], step) && (s.hasTrained(members[0], step) || s.hasStandIn(members, step)) {
+	} else if len(members) == 1 && !members[0].leavesInDoubt() && !s.isChallenged(members[0].id(), step) && (s.hasTrained(members[0], step) || s.hasStandIn(members, step)) {
 		teams = append(teams, s.alone(members[0], step))
 	}
 	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
@@ -142,10 +142,10 @@ func (s *stage) teams(step uint64) (teams []team) {
 	return slices.DeleteFunc(append(teams, lastResort...), func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
 }
 
-// movedWith is a member of a step that has saved it and is now elsewhere, or nil. It cannot replay, so it has one try.
+// movedWith is a member of a step that has saved it and is now elsewhere, or nil. It cannot replay, so its save is tried against two others at most.
 func (s *stage) movedWith(step uint64) *Peer {
 	for _, p := range s.stock {
-		if p.Stage != int(s.index) && s.saveOf(p, step) != nil && s.hasTrained(p, step) && s.isCandidate(p, step) && s.faults[p.id()].news == 0 {
+		if p.Stage != int(s.index) && s.saveOf(p, step) != nil && s.hasTrained(p, step) && s.isCandidate(p, step) && !s.isTriedOut(p) {
 			return p
 		}
 	}

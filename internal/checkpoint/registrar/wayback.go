@@ -235,23 +235,32 @@ func (s *stage) heldSteps() []uint64 {
 	return slices.Sorted(maps.Keys(held))
 }
 
-func (s *stage) disagreeing() []string {
-	return s.namesOf(func(f fault) bool { return f.disagreedIn != 0 })
+func (s *stage) disagreeing() (names []string) {
+	for _, p := range s.parties {
+		names = append(names, p.name)
+	}
+	return firstNames(names)
 }
 
-// isRecent reports whether a fault is from after the newest checkpoint, or of its very state while that is not settled.
-func (s *stage) isRecent(f fault) bool {
-	return f.news > 0 || !s.newest().GetSettled() && f.step >= s.newest().GetStep()
-}
-
-// namesOf lists keys by their recent faults.
-func (s *stage) namesOf(is func(fault) bool) (names []string) {
+// failing names those who have let their time pass since the newest checkpoint, or on its very state while that is not settled,
+// and those without whom the only one that has the present state is not believed.
+func (s *stage) failing() (names []string) {
 	for _, f := range s.faults {
-		if is(f) && s.isRecent(f) {
+		isRecent := f.news > 0 || !s.newest().GetSettled() && f.step >= s.newest().GetStep()
+		if isRecent && f.disagreedIn == 0 && !f.lapsed {
 			names = append(names, f.name)
 		}
 	}
-	slices.Sort(names)
+	step := s.changedAt()
+	members := those(s.peers, func(p *Peer) bool { return !p.Archive && s.isCandidate(p, step) })
+	if len(members) == 1 && !s.view.Incomplete && s.recorded(step) != sound && len(s.teams(step)) == 0 {
+		names = append(names, s.opponents(members[0].id(), step)...)
+	}
+	return firstNames(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(s.disagreeing(), name) }))
+}
+
+func firstNames(names []string) []string {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return names[:min(len(names), mostAwaited)]
 }
 
@@ -261,7 +270,7 @@ func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
 	glance := &pb.ArchiveGlance_Stage{
 		NewestStep: s.newest().GetStep(), SettledStep: s.settled().GetSnapshot().GetStep(), Copies: uint32(len(s.settled().GetHolders())),
 		FloorStep: s.floor, AppointedStep: s.step, Interval: s.interval(), HeldSteps: s.heldSteps(), Disagreeing: s.disagreeing(), Difference: s.difference,
-		Failing: s.namesOf(func(f fault) bool { return f.disagreedIn == 0 && !f.lapsed }),
+		Failing: s.failing(),
 	}
 	glance.Live = slices.ContainsFunc(s.peers, func(p *Peer) bool { // a trainer may be silent for a whole step, but not for several
 		return !p.Archive && p.Computes && !p.isLeaving() && (!p.Unattended || !s.rests(s.viewedAt))

@@ -55,16 +55,21 @@ func (w *world) watchHalt() {
 }
 
 // isHaltHopeless reports whether a stage lacks all that `status` says its checkpoint takes: a member of the last step,
-// two other trainers, or the archive's script. So it does if its only trainer is disputed by a key that has gone.
+// two other trainers, or the archive's script. So it does if its only trainer is disputed by a key that has gone,
+// or may have been under an earlier leader, and `status` names that key.
 func (w *world) isHaltHopeless(t *term) bool {
 	if w.controls.GetComing() == nil || w.archiveComputes() {
 		return false
 	}
 	for index, shown := range t.conductor.Glance(t.clock()).GetArchive().GetStages() {
 		stage := uint32(index)
-		crew, members := w.crew(stage), w.ledger.receipt(int(stage), w.judge.lastChange(stage)).GetMembers()
+		last := w.ledger.receipt(int(stage), w.judge.lastChange(stage))
+		crew, members, opponents := w.crew(stage), last.GetMembers(), shown.Disagreeing
+		if len(members) > 1 && last.Epoch < t.epoch {
+			opponents = slices.Concat(opponents, shown.Failing)
+		}
 		isIt, isAnother := func(m *pb.Receipt_Member) bool { return m.Id == crew[0].id }, func(name string) bool { return name != crew[0].name }
-		if len(crew) == 1 && (len(members) > 0 && !slices.ContainsFunc(members, isIt) || slices.ContainsFunc(shown.Disagreeing, isAnother)) {
+		if len(crew) == 1 && (len(members) > 0 && !slices.ContainsFunc(members, isIt) || slices.ContainsFunc(opponents, isAnother)) {
 			return true
 		}
 	}

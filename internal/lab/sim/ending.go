@@ -96,7 +96,10 @@ func (p *peer) finish(saysSo bool) {
 // leave has the peer part for as long as it is told to, and then say goodbye.
 func (p *peer) leave() {
 	began, replica := p.w.now, p.trainer.replica
-	p.leaving = true
+	if p.leaving = true; !p.restored { // package peer first waits until it knows which states it has
+		p.soon(20*time.Millisecond, p.leave)
+		return
+	}
 	replica.Part(true)
 	p.ring()
 	var wait func()

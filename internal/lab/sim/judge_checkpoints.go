@@ -344,6 +344,18 @@ func (j *judge) storedCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 	}
 }
 
+// forgotCheckpoint holds that only one machine's word is taken back. No story is long enough for records to be thinned.
+func (j *judge) forgotCheckpoint(c *pb.Checkpoint) {
+	if c.Settled {
+		j.violate(oneRecord, "the settled checkpoint of step %d is forgotten", c.Step)
+	}
+	for _, f := range c.Files {
+		for _, n := range j.named[f.Stage] {
+			n.replaced = n.replaced || n.step == c.Step
+		}
+	}
+}
+
 // objected holds that an archive pauses the run only for what a volunteer has got wrong, and not for one mishap of its own.
 func (j *judge) objected(objection *pb.Verdict) {
 	w, at := j.w, objection.Compared

@@ -106,6 +106,18 @@ func (l *ledger) storeCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 	}), c)
 }
 
+// forgetCheckpoint spares a settled record that has taken an unsettled one's place.
+func (l *ledger) forgetCheckpoint(c *pb.Checkpoint) {
+	l.checkpoints = slices.DeleteFunc(l.checkpoints, func(old *pb.Checkpoint) bool {
+		isIt := old.Step == c.Step && old.Files[0].Stage == c.Files[0].Stage && (c.Settled || !old.Settled)
+		if isIt {
+			l.say("ledger", "forgets %s", l.describeCheckpoint(old))
+			l.judge.forgotCheckpoint(old)
+		}
+		return isIt
+	})
+}
+
 func (l *ledger) storeRecord(record *pb.RoundRecord) {
 	l.record, l.recordedAt = conductor.Merge(l.record, record), l.now
 	for _, m := range record.Memberships {

@@ -56,3 +56,47 @@ func TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState(t *testing.T)
 		t.Error(v)
 	}
 }
+
+func TestALeaverStaysForTheNewcomersBesideADeadArchive(t *testing.T) {
+	t.Parallel()
+	if v := Run(801002917, nil, Custody).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAMovedMembersSaveIsTriedAgainstBothOtherSavers(t *testing.T) {
+	t.Parallel()
+	if v := Run(801017854, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAStageWithOnlyANewcomerGetsItsLastCheckpointAtOnce(t *testing.T) {
+	t.Parallel()
+	if v := Run(801008069, nil, Custody.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAnArchivesFirstStateWaitsForNoDeposit(t *testing.T) {
+	t.Parallel()
+	if v := Run(801017687, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "seeds-with-states-fail", "the archive offers an export of step 0")
+	if v := Run(801016760, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 4, not 6")
+	if v := Run(801018416, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}

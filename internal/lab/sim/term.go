@@ -136,6 +136,9 @@ func (t *term) drain() {
 	for _, c := range out.Checkpoints {
 		t.writeCheckpoint(c)
 	}
+	for _, c := range out.Forgotten {
+		w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.forgetCheckpoint(c) }, func() {})
+	}
 	if record := out.Record; record != nil {
 		written := proto.CloneOf(record)
 		w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeRecord(written) }, func() { t.conductor.Recorded(t.clock(), record) })

@@ -258,3 +258,20 @@ func TestFirstWeightsReachTheArchiveBeforeTheyAreFixed(t *testing.T) {
 		t.Errorf("it is given the state %+v", reply.State)
 	}
 }
+
+func TestALoneMembersModelIsNotExportedOnceANewcomerHasComputedAnother(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.startArchive("0")
+	eve := s.enlist("eve", 1)
+	eve.drift = 1
+	s.archiveSteps(2, eve)
+	ben := s.enlist("ben", 3)
+	s.follow(ben)
+	testkit.Check(t, ben.save(s.ctx))
+	s.awaitStatus("have differed")
+	killAll(eve.process, ben.process)
+	testkit.Eventually(t, "the refusal", func() bool {
+		printed, err := s.command("export", "--dir=archive", t.TempDir()).CombinedOutput()
+		return err != nil && strings.Contains(string(printed), "the ledger no longer names it")
+	})
+}
