@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -18,7 +19,7 @@ type role uint8
 
 const (
 	noRole role = iota
-	// A witness checks and keeps the result of one or two members before that is committed.
+	// A witness checks and keeps the result before that is committed, if under three members can.
 	witness
 	// A reserve owns, and is a witness as well.
 	reserve
@@ -51,6 +52,7 @@ func (s *seat) finalDrop() *pb.Drop {
 // callAttendants gives out the roles. A reserve keeps its own for as long as it can, so that no slices move for nothing.
 func (s *stage) callAttendants(now time.Time) {
 	members := s.count((*seat).isMember)
+	disks := s.count(func(seat *seat) bool { return seat.isMember() && seat.gone == nil && seat.disk(now) != warrant.NoDisk })
 	ownerless := members > 0 && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return !seat.attends() && s.mayOwn(seat) })
 	attending, inGroup, changed := 0, make([]int, s.groups), false
 	for _, seat := range s.seats {
@@ -60,13 +62,13 @@ func (s *stage) callAttendants(now time.Time) {
 		case !s.mayAttend(now, seat):
 		case isWanted && seat.isFitToOwn() && !seat.isOutFor(pb.Drop_REASON_TOO_SLOW):
 			role, seat.wasReserve = reserve, true
-		case members > 0 && members+inGroup[seat.group] < commit.Copies && s.mayWitness(seat): // only a group with members is sent the result
+		case members > 0 && disks+inGroup[seat.group] < commit.Copies && s.mayWitness(seat): // only a group with members is sent the result
 			role = witness
 		case seat.listens && !seat.pursuit.Behind && s.isFitToWitness(seat):
 			role = witness
 		}
 		if role != noRole {
-			attending, seat.keeper = attending+1, seat.keeper || members < commit.Copies
+			attending, seat.keeper = attending+1, seat.keeper || disks < commit.Copies
 			inGroup[seat.group]++
 		} else if !seat.isMember() {
 			seat.gone = nil // a cut may have severed it

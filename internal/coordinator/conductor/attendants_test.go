@@ -86,3 +86,26 @@ func TestANewLeaderCallsNoPeerWhoseHandInTheLastHasRejected(t *testing.T) {
 		t.Errorf("it may work again, under the schedule %v", s.schedule)
 	}
 }
+
+func TestAnIdlePeerKeepsTheResultForAMemberThatCannot(t *testing.T) {
+	const idle, lost = 3, 2
+	for _, dies := range []bool{true, false} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[idle].idle, s.peers[lost].address = true, ""
+		s.play(scriptedHardEnd, s.holding)
+		s.nextStep()
+		s.play(time.Second, waiting)
+		s.peers[lost].dead = dies
+		s.play(scriptedDeadline, func(seat int) *pb.Progress {
+			if seat == idle && !s.seats[idle].attends() {
+				return nil
+			}
+			p := s.holding(seat)
+			p.OnDisk, p.DiskFailed = seat != lost, seat == lost
+			return p
+		})
+		if r := s.outcome; len(r.GetMembers()) != 3 || !r.DropOf(idle+1).GetOnDisk() {
+			t.Errorf("the member dies: %v, and the outcome is %v", dies, r)
+		}
+	}
+}

@@ -237,10 +237,13 @@ func (s *stage) tick(now time.Time) {
 
 // hearAll takes in the reports that have arrived.
 func (s *stage) hearAll(now time.Time) {
-	digests := false
+	digests, failed := false, false
 	for _, seat := range s.heard {
 		s.hear(now, seat)
-		digests = digests || len(seat.progress.GetDigest()) > 0
+		digests, failed = digests || len(seat.progress.GetDigest()) > 0, failed || seat.progress.GetDiskFailed()
+	}
+	if failed && s.isOpen() { // or the step would commit with fewer disks before the next tick
+		s.callAttendants(now)
 	}
 	if s.heard = s.heard[:0]; digests && !s.isDecided() {
 		s.decide(now)
