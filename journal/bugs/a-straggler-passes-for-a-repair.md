@@ -26,7 +26,8 @@ The third and fourth rows undercounted: after slices had moved, they forgot some
 **Cost.** One more drop in the last column. Of eight such drops that were traced before the change, most were of peers that got the last result late.
 The vector cannot replace the margin: a member that stands still after one vector would have until the last call.
 
-**What is left.** 1 of 400 seeds (221), and `disks` 600182, in which no disk can be read. Neither was traced.
+**What is left.** 1 of 400 seeds (221), and `disks` 600182, in which no disk can be read, and which was not traced.
+In 221, an owner whose link has fallen loses its slices after the deadline. Only then does it owe its own parts of them, so it has not delivered one vector. To drop it would be wrong if only its downlink is slow, and its uplink has not been tried since.
 A new leader has missed what went in vain, so it goes by margins alone. In `custody` 706002364 one waited 4 s for a member that had restarted.
 
 **Tests.** `TestNoStragglerIsWaitedForAmidRepairs`, `TestAStragglerGainsNoTimeByAWrongForecastOrAFailedOwner`, `TestANewLeaderTakesNoRetryForAStraggler`. `TestNoStragglerIsWaitedForInAnySeed` is expected to fail.

@@ -22,5 +22,13 @@ Another kind, in which a member sent a part again (`averaging --noise` 5031, 508
 
 **What failed.** Nothing was built for these two.
 
-**Test.** None shows it now. Seed 5046 has taken another course since members and disks are counted apart, and passes. Its cause was not touched.
+**Test**, marked as expected to fail: `TestAStormWithOverlapAndNoiseWaitsForNoStraggler`, on the fresh seed below. None shows the two first kinds now. Seed 5046 has taken another course since members and disks are counted apart, and passes. Its cause was not touched.
 Thirteen more of the seeds above were told again, and pass: all with `--ahead` but 5033. So did 351 fresh ones of `ties`, `hangs`, `idling --noise` and `training --noise`, all with `--ahead`.
+
+Of 900 more with overlap, from 470000000, five fail:
+
+| Seeds | Cause |
+| --- | --- |
+| `states --ahead --noise --heavy` 56 | An owner on a slow link loses its slices 2 s past the deadline, and [is then waited for](a-straggler-passes-for-a-repair.md). |
+| The same, 49, 63 and 105 | A stage waits for its archive. In the two that were read, most of its peers had just left, and the judge still counted their disks. |
+| `hangs --ahead` 87 | One trainer is left with 80 microbatches, which at the last step's pace take longer than the judge's 30 s. |

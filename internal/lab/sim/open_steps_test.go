@@ -85,3 +85,11 @@ func TestASoundPeersUploadCountsInAStorm(t *testing.T) {
 	testkit.KnownBug(t, "storms-drop-peers-avoidably", "its upload did not finish within the deadline")
 	wantNothingAvoidable(t, 880390)
 }
+
+func TestAStormWithOverlapAndNoiseWaitsForNoStraggler(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "seeds-with-overlap-or-noise-fail", "waits for the straggler")
+	if v := Run(470000056, nil, States.WithNoise().AsHeavy().LookingAhead()).Violation; v != nil {
+		t.Error(v)
+	}
+}
