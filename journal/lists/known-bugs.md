@@ -82,8 +82,8 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K76 | open | [Nobody can replay the steps of an earlier edition that had no published code](../bugs/own-scripts-cannot-replay-across-an-edition.md) | `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` |
 | K77 | fixed | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) |  |
 | K78 | fixed | [An archive's own mishap can pause the run](../bugs/an-archives-mishap-pauses-the-run.md) |  |
-| K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
-| K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
+| K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | `TestAStormWithOverlapAndNoiseWaitsForNoStraggler` |
+| K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | `TestAStormWithOverlapAndNoiseWaitsForNoStraggler` |
 | K81 | fixed | [bfloat16 replicas with unlike kernels agreed for only 16 steps](../bugs/bfloat16-replicas-part.md) |  |
 | K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
 | K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |
@@ -134,6 +134,8 @@ The proofs and later finds that are not fixed.
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
+| [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
+| [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [A new leader forgets the open step's goodbyes](../bugs/a-new-leader-forgets-goodbyes.md) | `TestGoodbyesOutliveTheirLeader` |
 | [An absurd gradient that makes step 1 alone counts for good](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) | `TestALoneFirstStepDoesNotMakeAnAbsurdNormUsual` |
