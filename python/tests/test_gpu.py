@@ -31,7 +31,7 @@ def test_fingerprints_sketches_and_files_are_those_of_a_cpu():
 @pytest.mark.parametrize("devices", [("cuda",) * 2, ("cuda", "cpu", "cuda", "cuda")], ids=["alone", "mixed"])
 def test_a_pipeline_with_overlap(swarm_of, together, devices, most_graphs):
     swarm, *_ = swarm_of(None, **pipeline.RUN, placement="random", sharing="equal")
-    peers = [swarm.add_peer(f"peer-{index}", timeout_s=120) for index in range(len(devices))]
+    peers, works = [swarm.add_peer(f"peer-{index}", timeout_s=120) for index in range(len(devices))], []
 
     def train(peer, device):
         def build(stage):
@@ -42,11 +42,11 @@ def test_a_pipeline_with_overlap(swarm_of, together, devices, most_graphs):
 
         peer.wait_for(peers=len(devices) // 2)
         options = {"max_grad_norm": pipeline.MAX_NORM, "overlap": True, "most_graphs": most_graphs}
-        return pipeline.train_until(Stage(peer, build, pipeline.batch, nn.functional.mse_loss, **options), 8)
+        return pipeline.train_until(Stage(peer, build, pipeline.batch, nn.functional.mse_loss, **options), 8, works)
 
     found = together(train, peers, devices)
     assert not any(receipt.aborted for receipt in swarm.receipts())
-    pipeline.assert_same(found, pipeline.one_process(swarm.receipts(), 8))
+    pipeline.assert_same(found, pipeline.one_process(swarm.receipts(), works, 8))
 
 
 @pytest.mark.parametrize("way", ["foreach", "fused", "hooked", "local"])
