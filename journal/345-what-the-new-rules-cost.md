@@ -2,9 +2,32 @@
 
 **The question.** A pipeline's step now commits only if all stages counted the same microbatches. What do that and the other new rules cost in aborts and time? Under churn, four steps in five must still commit.
 
-**The answer is partial.** No step aborted, and the worst step was 6 to 7.5 s longer. But **no run was judged**, so violations, omissions and the emulator's overload are unknown.
+**The answer.** 43 of 48 steps committed, where `15125bd6` committed all 48, and the median step is 0.5 to 2 s longer. No committed step of the new build lacked a microbatch, where three of the old one's lacked 80 to 140 of 500.
 
-## Method
+## Judged runs of the real job
+
+`15125bd6` and `36a8419f` ran in turn, three times each, in an otherwise idle sandbox with 32 cores of an AMD EPYC. To fit an hour, the run was cut from 40 steps to 16 and its states to 20 MB, and both faults were moved forward. So faults are 2.5 times as frequent as in the scenario.
+
+    sed 's/round: 12,/round: 6,/; s/round: 26,/round: 12,/' scenarios/real-job-160.yaml > job.yaml
+    swarmweave lab run job.yaml --seed 31 --rounds 16 --state-mb 20 --out out/job
+
+| Seed | Build | Aborted steps | Lost microbatches in commits | Median step, s | Worst, s | Whole run, s | Core-seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | `15125bd6` | none | 181 | 13.5 | 24.1 | 351 | 4,741 |
+| 31 | `36a8419f` | 5, 12 | 0 | 14.1 | 23.5 | 363 | 4,709 |
+| 32 | `15125bd6` | none | 0 | 15.9 | 53.7 | 435 | 5,012 |
+| 32 | `36a8419f` | 5 | 0 | 17.3 | 45.6 | 408 | 4,990 |
+| 33 | `15125bd6` | none | 140 | 11.8 | 20.2 | 335 | 4,416 |
+| 33 | `36a8419f` | 5, 12 | 0 | 13.8 | 24 | 311 | 4,519 |
+
+No run had a violation or an overloaded emulator. The step times are the lab's `step_s`, which leaves out a step that aborts or has no time in the report.
+
+- **The death of 5% costs a step with every seed.** It is step 5, which overlap still averages as step 6 begins. The reason given is that the stages have counted different microbatches.
+- **The leader's death costs a step with two seeds of three.** That was not traced.
+- The step after an abort takes 21 to 46 s, as its work ahead is lost too.
+- The whole run's median is 4% longer, which is inside the old build's range.
+
+## A first try, which was too short
 
 `15125bd6` and `36052546` ran in turn, three times each, in an otherwise idle sandbox with 32 cores of an AMD EPYC and 128 GiB. Its host had other tenants.
 To fit 22 minutes, `real-job-160` was cut from 40 steps to 6, and its states from 195 MB to 20. The death of 5% was moved from step 12 to step 4. Churn stayed at 1% a minute, and the leader lived.
@@ -14,8 +37,6 @@ To fit 22 minutes, `real-job-160` was cut from 40 steps to 6, and its states fro
 
 **The wrong guess** was that 158 s would do. The first commit came only after 69 to 83 s. The timeout ended four runs after their sixth step but before their report, and two before their sixth step.
 So the times below are from the coordinators' logs: from one step's last decision to the next one's. They are not the lab's `step_s`, and include steps that it leaves out as settling.
-
-## Results
 
 | Seed | Build | Committed | Aborted | Steps 2 to 6, s | Median of 2 to 5 | Mean of 2 to 5 | Worst | Waited for the host, core-seconds |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -52,4 +73,4 @@ No round that ended was aborted. The new build was never the quicker, and used 1
 
 ## Not done
 
-- A judged run of either scenario on the new build. `real-job-160` needs its 40 steps, its full states and the leader's death. Two rounds of the other need a limit of about 300 s.
+- `real-job-160` with its 40 steps and its full states.
