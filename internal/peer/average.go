@@ -212,8 +212,21 @@ func (c *call) presumeStage() {
 
 // movedTo is how a trainer comes to know another stage, unless a task names that.
 func (c *call) movedTo(stage uint32, words string) error {
-	c.knownStage.Store(&stage)
+	c.tellStage(stage)
 	return failure(trainer.CodeStale, "%s stage %d: catch up, and compute the step again", words, stage)
+}
+
+func (p *Peer) tellStage(stage uint32) {
+	p.knownStage.Store(&stage)
+	p.glimpsedStage.Store(nil)
+}
+
+// enterStage has a trainer that may be computing for either of two stages held to the one that its peer is not in.
+func (p *Peer) enterStage(stage uint32) {
+	if known, glimpsed := p.knownStage.Load(), p.glimpsedStage.Load(); glimpsed != nil && *known == stage {
+		p.knownStage.Store(glimpsed)
+		p.glimpsedStage.Store(known)
+	}
 }
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.

@@ -283,9 +283,12 @@ func (c *call) noteKnownStage(reply trainer.Reply) (isNews bool) {
 		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Receipt.Stage)))
 	case status == nil || !status.Joined:
 	case status.Step == 1 && !c.Onlooker: // a run's first plans move its peers about, while their trainers wait
-		c.knownStage.Store(new(uint32(status.Stage)))
+		c.tellStage(uint32(status.Stage))
 	default:
-		c.knownStage.CompareAndSwap(nil, new(uint32(status.Stage)))
+		shown := new(uint32(status.Stage))
+		if c.knownStage.CompareAndSwap(nil, shown); !c.Onlooker && *c.knownStage.Load() != *shown {
+			c.glimpsedStage.Store(shown)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -92,6 +92,8 @@ type Peer struct {
 	working     context.Context // ends all that is running
 	// knownStage is the one that a trainer was told as it began, or the last of which it cannot have missed word.
 	knownStage atomic.Pointer[uint32]
+	// glimpsedStage is another that a status has shown it since, which it may or may not have heeded.
+	glimpsedStage atomic.Pointer[uint32]
 
 	pumpBell, reportBell, movedBell chan struct{}
 	unfit                           chan error // why the peer cannot take part in this run

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -19,6 +20,45 @@ func TestAStatusIsWordOfAMoveOnlyBeforeTheFirstStepIsOver(t *testing.T) {
 		if handIn.presumeStage(); int(*handIn.Stage) != told.wanted {
 			t.Errorf("after %+v, values are taken to be for stage %d", told, *handIn.Stage)
 		}
+	}
+}
+
+func TestAMoveThereAndBackIsAMoveToATrainerThatHasSeenIt(t *testing.T) {
+	for _, isOnlooker := range []bool{false, true} {
+		p := &Peer{}
+		for stage := range 2 {
+			asking := &call{Peer: p, Request: trainer.Request{Onlooker: isOnlooker}, emit: func(trainer.Reply) {}}
+			asking.conclude(trainer.Reply{Status: &trainer.Status{Joined: true, Step: 2, Stage: stage}}, nil)
+		}
+		p.enterStage(0)
+		for again := range 2 {
+			handIn := &call{Peer: p, Request: trainer.Request{Op: trainer.OpAverage, Weight: 1}}
+			handIn.presumeStage()
+			if err := handIn.checkStageOf(0); (err == nil) != (isOnlooker || again > 0) {
+				t.Errorf("back in stage 0, with an onlooker %v, hand-in %d gets: %v", isOnlooker, again, err)
+			}
+		}
+	}
+}
+
+func TestAMoveThereAndBackIsAMoveThoughThePeerRestartsInBetween(t *testing.T) {
+	testkit.KnownBug(t, "a-move-there-and-back-goes-unnoticed", "values for stage 1 count in stage 0")
+	config := Config{Dir: t.TempDir()}
+	living := &Peer{config: config}
+	living.openDossier()
+	ctx, stop := context.WithCancel(t.Context())
+	living.running.Go(func() { living.fileDossier(ctx) })
+	for stage := range 2 {
+		asking := &call{Peer: living, emit: func(trainer.Reply) {}}
+		asking.conclude(trainer.Reply{Status: &trainer.Status{Joined: true, Step: 2, Stage: stage}}, nil)
+	}
+	stop()
+	living.running.Wait()
+	handIn := &call{Peer: &Peer{config: config}, Request: trainer.Request{Op: trainer.OpAverage, Weight: 1}}
+	handIn.openDossier()
+	handIn.enterStage(0)
+	if handIn.presumeStage(); handIn.checkStageOf(0) == nil {
+		t.Error("values for stage 1 count in stage 0")
 	}
 }
 

@@ -131,7 +131,7 @@ func (w *workbench) sit() (seated bool, err error) {
 			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
 		}
 		w.shift = shift
-		w.knownStage.Store(&course.Stage)
+		w.tellStage(course.Stage)
 		shift.Show(sketchOf(w.Sketch))
 		ring(w.reportBell)
 		w.settleStation()
