@@ -120,3 +120,14 @@ def test_a_gradients_size_does_not_depend_on_its_length_or_padding(tokens, label
     data = save({"hidden": gradient, activations.LOSS: torch.tensor([1.0, labels])})
     given = receive(torch.frombuffer(bytearray(data), dtype=torch.uint8), task, torch.device("cpu"))
     assert isinstance(given, dict) and task["input_size"] == 4
+
+
+def test_a_stage_gets_its_neighbours_dict_in_the_order_that_it_was_made():
+    def split(linear, x):
+        return {"x": linear(x), "skip": linear(x).tanh(), "factor": torch.tensor(3)}
+
+    def join(linear, inputs):
+        x, skip, factor = inputs.values()
+        return linear(x) * factor + skip
+
+    check([Layer(split), Layer(join)], drawn())

@@ -93,7 +93,7 @@ def _lay_out(
                 coded.append(name)
             entries[f"{name}/like"] = entries[name].new_empty(0)
             entries[name] = entries[name].to(torch.float32 if name in coded else torch.bfloat16)
-    places = write_header(header := io.BytesIO(), entries, {})
+    places = write_header(header := io.BytesIO(), entries, {}, sort_keys=False)  # a module may go by the order
     marks, size = [], header.tell() + sum(entry.nbytes for name, entry in entries.items() if name not in coded)
     for name in sorted(coded, key=places.__getitem__):
         values, width, precision = entries[name].numel(), _width(entries[name].shape), PRECISIONS[codec]
@@ -142,4 +142,4 @@ def _views(data: torch.Tensor) -> Tensors:
             raise Error("a tensor in it has a vast shape")
         piece = data[at : (at := at + math.prod(shape) * dtype.itemsize)]
         tensors[name] = piece.view(dtype).view(shape).data  # with a version of its own, as a module may work in place
-    return tensors
+    return {name: tensors[name] for name in header}

@@ -195,11 +195,13 @@ def _beside(parameter: torch.Tensor, tensor: torch.Tensor, *, copy: bool = False
     return placed
 
 
-def write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> dict[str, int]:
+def write_header(
+    file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str], *, sort_keys: bool = True
+) -> dict[str, int]:
     """Returns where each tensor goes. The library would hold two copies in memory, and promises no order."""
     # Larger types come first, which aligns every tensor, and within a type the weights, whose names have no slash.
     names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), "/" in name, name))
-    header: dict[str, Any] = {"__metadata__": {"format": "pt", **metadata}}
+    header: dict[str, Any] = {"__metadata__": {"format": "pt", **metadata}} | dict.fromkeys(tensors)
     end = 0
     for name in names:
         tensor = tensors[name]
@@ -207,7 +209,7 @@ def write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str])
             raise Error(f"cannot save {name}, as safetensors has no {tensor.dtype}: give it another type")
         start, end = end, end + tensor.nbytes
         header[name] = {"dtype": DTYPES[tensor.dtype], "shape": list(tensor.shape), "data_offsets": [start, end]}
-    text = json.dumps(header, sort_keys=True, separators=(",", ":")).encode()
+    text = json.dumps(header, sort_keys=sort_keys, separators=(",", ":")).encode()
     text += b" " * (-len(text) % 8)
     file.seek(0)
     file.write(struct.pack("<Q", len(text)) + text)
