@@ -65,6 +65,13 @@ def read_own_output(peer, index):
     return ratios.mean().item()
 
 
+def hear_events(peer, index):
+    peer.wait_for(1)
+    with peer.packed({"values": torch.full([4], [torch.nan, 1][index])}, 1) as values:
+        reply = peer.client.call("average", events=(events := []), step=1, **values)
+    return [line.get("given") == line["hand_in"] for line in [*events, reply] if "hand_in" in line]
+
+
 def gather(peer, _):
     part = build(0)
     optimizer = Optimizer(peer, part.module, part.optimizer, global_batch=16)
@@ -129,6 +136,11 @@ def test_each_gpu_finds_a_coded_result_in_its_own_output(tmp_path):
         assert volunteer(swarm, tmp_path, "output", "ada") == [pytest.approx([2, 2], abs=0.01)]
 
 
+def test_a_gpu_that_is_left_out_is_never_told_that_its_values_stand(tmp_path):
+    with swarmweave.LocalSwarm(4) as swarm:
+        assert volunteer(swarm, tmp_path, "events", "ada") == [[[False, False], [True, True]]]
+
+
 def test_two_gpus_share_their_machines_part_of_the_first_global_batch(tmp_path):
     with swarmweave.LocalSwarm() as swarm:
         volunteer(swarm, tmp_path, "gather", "ada")
@@ -160,6 +172,7 @@ def test_two_gpus_share_a_stages_microbatches(tmp_path, mode):
 if __name__ == "__main__":
     torch.set_num_threads(1)
     mode, own, index = sys.argv[1], swarmweave.Peer.start(), int(os.environ["SWARMWEAVE_TRAINER_INDEX"])
-    whole = {"whole": train_whole, "nans": train_with_nans, "gather": gather, "output": read_own_output}.get(mode)
+    averaging = {"output": read_own_output, "events": hear_events}
+    whole = ({"whole": train_whole, "nans": train_with_nans, "gather": gather} | averaging).get(mode)
     outcome = whole(own, index) if whole else train_stage(own, mode == "overlap")
     Path(f"{sys.argv[2]}.{os.environ['CUDA_VISIBLE_DEVICES']}").write_text(json.dumps(outcome))

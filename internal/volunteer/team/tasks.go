@@ -110,7 +110,7 @@ func relay(peer upstream, v verdict) *trainer.Reply {
 	reply := peer.await(func(event trainer.Reply) error {
 		if event.Task == nil {
 			for _, one := range v.calls {
-				one.Tell(event)
+				one.Tell(one.own(event))
 			}
 			return nil
 		}

@@ -135,6 +135,14 @@ func (c *team) settle(event func(*muster) []verdict) {
 	}
 }
 
+// own gives a trainer no name for the machine's hand-in as its own, if its input is not in that.
+func (c *call) own(reply trainer.Reply) trainer.Reply {
+	if c.leftOut {
+		reply.Given = ""
+	}
+	return reply
+}
+
 // conclude asks only the first trainer to save. Without a reply it hangs up, as the peer has.
 func (c *team) conclude(v verdict) {
 	for i, one := range v.calls {
@@ -149,13 +157,10 @@ func (c *team) conclude(v verdict) {
 				return m.arrive(one)
 			})
 		default:
-			reply := *v.reply
+			reply := one.own(*v.reply)
 			reply.Save, reply.SaveMayWait = reply.Save && i == 0, reply.SaveMayWait && i == 0
 			if one.isFilled && reply.Result != "" {
 				reply.Result = one.Output
-			}
-			if one.leftOut {
-				reply.Given = ""
 			}
 			if reply.Tally != nil {
 				reply.Tally = new(*reply.Tally)
