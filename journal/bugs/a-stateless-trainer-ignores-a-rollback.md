@@ -17,4 +17,4 @@ Now `history` is checked without a `state` too, and `Peer.average` sends that of
 
 **Cost.** A program that reloaded by itself must now send `state` after a rollback.
 
-**What no fix can reach.** A new process that names no history sends the same messages whether it has loaded the lost weights or the right ones. To refuse both would end every restored run without states. `test_nor_can_a_new_process_that_has_loaded_its_weights` is expected to fail.
+**What no fix can reach.** A new process that names no history sends the same messages whether it has loaded the lost weights or the right ones. To refuse both would end every restored run without states, and to tell them apart takes a field that every trainer must send. `test_nor_can_a_new_process_that_has_loaded_its_weights` is expected to fail.

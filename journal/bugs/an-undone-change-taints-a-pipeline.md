@@ -10,6 +10,8 @@
 
 **Tried.** A prototype compared torch's version counters, but for those that a first pass moves. Of five ways to change a model and put it back, it saw only `load_state_dict`. It missed `.data.copy_`, `vector_to_parameters`, and PEFT's `merge_adapter` and `disable_adapter`. And it took a sound layer that clamps its weight for some inputs only for a fault.
 
+A second prototype computed on private copies of the weights. That stopped a thread which holds the parameters, but not one that takes them from the module, as `model.parameters()` does: the script's own `forward` must find the copies there. It also doubles the weights' memory.
+
 **Why no check is enough.** The script's threads share the passes' memory. One that writes just as a pass computes, and puts the bits back before the next check, passes any number of checks, and makes a second computation agree. That would still catch most accidents, at twice the work in every pipeline, and was not built.
 
 **Test.** `test_an_output_of_weights_that_were_changed_and_put_back_is_held` is expected to fail.

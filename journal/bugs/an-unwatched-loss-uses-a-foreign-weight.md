@@ -8,10 +8,12 @@
 
 **Fixed in part.** Layers are noted as torch puts them together, copies or unpickles them, so a stage knows the model that it was cut from, even once the script has dropped that. A compiled loss notes the parameters that it reads, which are looked up afterwards. Both are now refused by name. A teacher is not (`test_a_teacher_is_no_part_of_the_model`).
 
-**Left.** Without `model=`: a head that was never in one module with the stage. Such a head looks like a teacher that was loaded from a file. With one seed the script is even right, as with a fixed random target, and its trainer sees nothing else if the seeds differ. So no trainer can refuse it alone.
+The loss's graph is walked too. Any weight that it gives a gradient to must be the stage's, as an embedding that another stage trains is not, even if no module has ever held both.
+
+**Left.** Without `model=`: a frozen head that was never in one module with the stage. Such a head looks like a teacher that was loaded from a file. With one seed the script is even right, as with a fixed random target, and its trainer sees nothing else if the seeds differ. So no trainer can refuse it alone.
 
 **What lost.** To compare such weights between trainers. A loss may use other ones for each microbatch, as with a head for each task, and sound trainers would then be refused.
 
-**Test.** `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too`, whose last case is expected to fail.
+**Tests.** `test_so_is_any_that_the_loss_would_train_though_no_module_has_it_with_the_stage`, and `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too`, whose last case is expected to fail.
 
-**Cost.** A script that has loaded the right head by itself is refused too, and so is a teacher in one module with its student, until the stage is given as its own `model`. The first advice, to give the student, renamed a running pipeline's tensors. A compiled loss may be compiled twice.
+**Cost.** A script that has loaded the right head by itself is refused too, and so is a teacher in one module with its student, until the stage is given as its own `model`. The first advice, to give the student, renamed a running pipeline's tensors. A compiled loss may be compiled twice. A teacher that gets gradients must be frozen.

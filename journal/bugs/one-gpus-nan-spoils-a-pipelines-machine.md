@@ -12,4 +12,7 @@ A NaN in an activation or a loss costs only its microbatch. One that arises in a
 
 **Tried.** A prototype read its sums after each backward pass, and on a NaN threw them away and asked for its step again, as a restarted trainer does. With one peer in each of two stages, the step still aborted: after a passing NaN, as the stages had counted 7 and 8 microbatches, and after a lasting one, as it came again. It would also read every gradient once for each microbatch.
 
+Another kept each graph, and did a backward pass again before it was added. That mended a passing NaN, but not one that the data causes, such as a square root's at 0. And a compiled module refused to keep its graph.
+What is left is for the stages that have added the microbatch to take it out, which no task can ask for.
+
 **Test.** `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` is expected to fail.

@@ -12,7 +12,7 @@ from test_odd_microbatches import Layer, drawn, job_of, pass_through
 from torch import nn
 
 import swarmweave
-from swarmweave import daemon, errors
+from swarmweave import client, daemon, errors
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage
 from swarmweave.torch.seal import Seal
 
@@ -102,6 +102,18 @@ def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too
     with pytest.raises(swarmweave.Error, match="the loss uses"):
         stage.step()
         raise Symptom
+
+
+@pytest.mark.parametrize("backend", [None, "aot_eager"])
+def test_so_is_any_that_the_loss_would_train_though_no_module_has_it_with_the_stage(swarm_of, backend):
+    def loss(output, labels):
+        return (output @ embedding.weight.T - labels).square().mean()
+
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    embedding, body = nn.Embedding(4, 4), nn.Linear(4, 4)
+    stage = stage_beside(ada, body, torch.compile(loss, backend=backend, fullgraph=True) if backend else loss)
+    with pytest.raises(swarmweave.Error, match=r"the loss trains a weight \[4, 4\]"):
+        stage.step()
 
 
 def test_a_stage_that_is_its_own_model_may_have_a_teacher_in_one_module_with_it(swarm_of):
@@ -255,6 +267,25 @@ def test_a_trainer_that_checks_no_sum_reads_no_damaged_result(swarm_of):
             disk.write(b"rot!")
         if result.read_bytes() != true:
             raise Symptom
+
+
+@known_bug("an-interrupted-hand-in-seems-not-to-count")
+def test_values_count_though_their_call_was_interrupted_before_it_heard_so(swarm_of, monkeypatch):
+    def interrupted(line, read=client.Line.read_reply):
+        if (reply := read(line)).get("event") == "accepted":
+            monkeypatch.undo()
+            ada.client.call("result", step=1)
+            raise KeyboardInterrupt
+        return reply
+
+    _, ada = swarm_of(4, "ada")
+    monkeypatch.setattr(client.Line, "read_reply", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        ada.average(torch.ones(4))
+    average = ada.average(torch.ones(4))
+    assert (average.receipt.step, average.tensors.tolist()) == (1, [1] * 4)
+    if not average.counted:
+        raise Symptom
 
 
 @known_bug("one-gpus-nan-spoils-a-pipelines-machine")

@@ -13,6 +13,7 @@ from ..peer import Peer
 from . import recipe, setups, ties, usage
 from .activations import CODECS, Activation, Codec
 from .basis import Basis, check_copyable
+from .checkpoint import parameters_of
 from .desk import Desk, Sitting
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
@@ -100,6 +101,8 @@ class Stage:
         def watched_loss(output: Any, labels: torch.Tensor) -> Any:
             with self.part.outsiders.watching():
                 value = loss(output, labels)
+            own = itertools.chain(self.part.module.parameters(), parameters_of(self.part.optimizer))
+            ties.refuse_untrained(value, output, own)
             self.part.outsiders.clear()
             return value
 

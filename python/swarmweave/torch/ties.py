@@ -93,6 +93,26 @@ class Outsiders(TorchFunctionMode):
         return result
 
 
+def refuse_untrained(loss: Any, output: Any, own: Iterable[torch.Tensor]) -> None:
+    """Refuses a loss that gives a gradient to a weight which its stage lacks, wherever that weight has come from."""
+    seen, reached = {None, *_origins(output)}, []
+    nodes = _origins(loss)
+    while nodes:
+        if (node := nodes.pop()) not in seen:
+            seen.add(node)
+            nodes += [earlier for earlier, _ in node.next_functions]
+            reached += [weight] if isinstance(weight := getattr(node, "variable", None), torch.nn.Parameter) else []
+    for weight in {*reached} - {*own} if reached else ():
+        raise Error(
+            f"the loss trains a weight {list(weight.shape)} which this stage lacks, so each peer would keep its own: "
+            "give it to the stage's optimizer. If it is a teacher's, freeze that with requires_grad_(False)"
+        )
+
+
+def _origins(tensors: Any) -> list[Any]:
+    return [tensor.grad_fn for tensor in tree_leaves(tensors) if torch.is_tensor(tensor)]
+
+
 def _lacking(name: str) -> Error:
     return Error(
         f"the loss uses {name}, which this stage lacks: give it to its optimizer. If it is a teacher's, pass the "
