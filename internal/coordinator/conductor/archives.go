@@ -15,8 +15,7 @@ func (c *Conductor) orderArchive(id uint64) {
 	order := &pb.Order{Epoch: c.epoch}
 	for _, s := range c.stages {
 		advice := c.registrar.AdviseArchive(id, cmp.Or(c.archives.Standing(id, s.index), &pb.Standing{}), s.index)
-		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(s.index))
-		advice.BackedUpBefore, advice.InheritedStep = controls.PinBefore(c.controls, uint32(s.index)), s.last.LastInherited()
+		c.pin(s, advice)
 		advice.Boundaries = c.controls.GetBoundaries()
 		c.registrar.AdviseBackups(id, c.archives.Standing(id, s.index), s.index, advice)
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
@@ -25,6 +24,12 @@ func (c *Conductor) orderArchive(id uint64) {
 	settings := pb.ShallowCopy(c.settings)
 	settings.Weights, order.ArchiveAdvice[0].Settings = nil, settings // their description may have megabytes
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{id, order}) })
+}
+
+// pin adds the steps of the backups to some advice.
+func (c *Conductor) pin(s *stage, advice *pb.ArchiveAdvice) {
+	advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(s.index))
+	advice.BackedUpBefore, advice.InheritedStep = controls.PinBefore(c.controls, uint32(s.index)), s.last.LastInherited()
 }
 
 // ExpectArchive takes one that is connected, though it has yet to report.
@@ -68,9 +73,14 @@ func (c *Conductor) glanceAtStates(now time.Time) *pb.ArchiveGlance {
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, c.registrar.Glance(s.index))
 		glance.Stages[s.index].Objection = cmp.Or(s.objection(), c.registrar.Dispute(s.index))
-		backup, _ := controls.Pins(c.controls, uint32(s.index))
+		var pins pb.ArchiveAdvice
+		var all []*pb.Standing
+		c.pin(s, &pins)
 		for _, archive := range glance.Archives {
-			if c.registrar.LacksBackup(c.archives.Standing(archive.Id, s.index), s.index, backup) {
+			all = append(all, c.archives.Standing(archive.Id, s.index))
+		}
+		for i, archive := range glance.Archives {
+			if c.registrar.LacksBackups(all[i], all, s.index, &pins) {
 				archive.Trouble = pb.ShallowCopy(cmp.Or(archive.Trouble, &pb.DiskTrouble{}))
 				archive.Trouble.LacksBackup = true
 			}
