@@ -169,6 +169,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {
 		c.callTheRoll(ctx)
+		c.noteRollCall(ctx)
 		c.awaitValues(ctx)
 		w.followSettings()
 		c.leadWhenElected(ctx)

@@ -245,6 +245,13 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 	}
 }
 
+// noteRollCall has the era's evidence outlast this coordinator. One that starts later may be elected before it sees a conductor.
+func (c *Coordinator) noteRollCall(ctx context.Context) {
+	if r := &c.rollCall; isClosed(r.over) && !r.relieved.Load() && !c.ledgerIsOld() && !c.isBorneOutByAll() {
+		_ = c.insist(ctx, func() error { return c.ledger.BearOut(ctx, r.era, c.ledger.Coordinators()...) }) // or else that one calls the roll again
+	}
+}
+
 // adoptLedger notes on the disk and in memory that the ledger lacks nothing.
 func (c *Coordinator) adoptLedger() {
 	c.ledger.Adopt()

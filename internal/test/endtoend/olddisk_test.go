@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -680,6 +681,32 @@ func TestACoordinatorThatHasRunOnCallsTheRollWithTwoThatHaveRebooted(t *testing.
 	s.start(s.volunteers[1])
 	s.settle()
 	s.wantAverage(s.handInAll(2, s.volunteers)...)
+}
+
+// One that starts later in that era may be elected before it has seen anybody conduct.
+func TestARollCallThatWitnessesHaveEndedIsNotedInTheLedger(t *testing.T) {
+	s, three, stopTwo, stopThird := threeAfterAStep(t)
+	stopTwo()
+	stopThird()
+	for i := range three {
+		three[i].MemoryDir = t.TempDir()
+	}
+	stop := s.coordinateAll(three)
+	s.wantAverage(s.handInAll(2, s.volunteers)...)
+	stop()
+	opened, notes := make([]*ledger.Ledger, len(three)), 0
+	var opening sync.WaitGroup
+	for i, config := range three {
+		opening.Go(func() { opened[i] = testkit.Must(ledger.Open(s.ctx, config)) })
+	}
+	opening.Wait()
+	for _, l := range opened {
+		defer l.Close()
+		notes += len(testkit.Must(l.CredenceAtHand(s.ctx)).BorneOutBy)
+	}
+	if notes != len(three)*len(three) {
+		t.Errorf("the three ledgers have %d such notes in all", notes)
+	}
 }
 
 func TestThreeCoordinatorsWhoseMachinesRememberNeedNoWitnesses(t *testing.T) {
