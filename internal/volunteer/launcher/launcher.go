@@ -152,7 +152,13 @@ func (l *Launcher) awaitCode(ctx context.Context, dir string) (digest string, er
 
 func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []string) error {
 	defer l.use(digest)()
-	ready, err := l.prepare(ctx, digest)
+	settingUp, giveUp := context.WithCancel(ctx)
+	go func() {
+		defer giveUp()
+		l.follow(settingUp, digest, dir, func(string) {}) // coming code must not get ahead of this
+	}()
+	ready, err := l.prepare(settingUp, digest)
+	giveUp()
 	if status, unknown := l.Status(ctx, dir); unknown == nil && !isPast(digest, status) {
 		l.sweep(status.ComingCode)
 	}

@@ -180,6 +180,19 @@ func TestNewCodeEndsASetUpThatHangs(t *testing.T) {
 	}
 }
 
+func TestASetUpThatHangsEndsOnceItsCodeIsPast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRun(t)
+		r.name(endless, unfit)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+		defer cancel()
+		time.AfterFunc(time.Hour, func() { r.name(unfit, "") })
+		if err := r.Train(ctx, r.Dir); err == nil || !strings.Contains(err.Error(), "cannot be set up") || ctx.Err() != nil {
+			t.Errorf("it never gets to the new code (%v)", err)
+		}
+	})
+}
+
 func TestCodeThatCannotBeSetUpIsReplacedOrStopped(t *testing.T) {
 	r := newRun(t)
 	r.status.Store(&trainer.Status{Edition: &trainer.Edition{Code: unfit}, Stopped: true})
