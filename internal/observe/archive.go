@@ -131,7 +131,7 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	case !shown.Reachable && a.Whole:
 		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
 	case shown.Trouble.GetLacksBackup():
-		a.Warning = "The archive lacks the weights of the last backup: leave an archive running that has them until this has copied them, or make a new backup."
+		a.Warning = "The archive is not known to have the weights of the last two backups: leave any other archive running until this has copied them. If that does not end this, make a new backup."
 	case shown.Exports.GetTrouble() != "":
 		a.Warning = fmt.Sprintf("A scheduled export has failed (%s): see the archive's log.", Printable(shown.Exports.Trouble))
 	}
