@@ -8,6 +8,7 @@
 
 **In part fixed.** It restarts one that has made no call for 30 minutes, while its stage has committed eight steps. [Its peer stays](a-timer-makes-a-peer-say-goodbye.md). That time doubles at each such restart, so a script that is only slow gets through.
 An archive does so without those steps, as its script only waits within a call, and its disk has all that the state was made of. Each stage's script is timed by itself.
+On real processes, one that slept and one that was sent SIGSTOP were restarted after 30 minutes, and caught up.
 A script that has said `last` may take as long as it likes.
 
 **What is left.** With no steps of others to go by, a hang looks like a long step. So a stage's only trainer is left alone, and so are one that has yet to make its first call, and one that hangs with a call open.
