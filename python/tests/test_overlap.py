@@ -177,6 +177,30 @@ def test_an_export_is_that_model_too(swarm_of, together, tmp_path, works, comput
     assert_same([{k: v for k, v in load_file(tmp_path / "model.safetensors").items() if k in want}], want)
 
 
+def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together, works):
+    swarm, *_ = swarm_of(None, **RUN)
+    peers, last = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], 24
+
+    def train(peer):
+        def slow_batch(step, microbatch):
+            time.sleep(0.02)
+            asked.append(step)
+            return batch(step, microbatch)
+
+        def spoiling(index):
+            part = build(index)
+            part.module[0].bias.register_hook(lambda gradient: gradient * (torch.nan if asked[-1] == 3 else 1))
+            return part
+
+        asked = []
+        return train_until(stage_of(peer, spoiling, slow_batch), last, works)
+
+    found = together(train, peers)
+    assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} <= {2, 3, 4}
+    assert any(drop.reason == "bad_input" for receipt in swarm.receipts() for drop in receipt.dropped)
+    assert_same(found, one_process(swarm.receipts(), works, last))
+
+
 def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together, works):
     swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]

@@ -415,9 +415,9 @@ class Replica:
         receipt = Receipt.parse(reply["receipt"])
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
-            self.doubts += not self._departure
-        self.doubts += any((drop.id, drop.reason) == (self._id, "bad_input") for drop in receipt.dropped)
-        self.doubts += SPLIT in receipt.aborted
+        was_refused = any((drop.id, drop.reason) == (self._id, "bad_input") for drop in receipt.dropped)
+        if not self._departure:  # a step that is only computed again says nothing of the work under way
+            self.doubts += receipt.rolled_back_to is not None or was_refused or SPLIT in receipt.aborted
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
