@@ -43,7 +43,7 @@ def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_o
         def one(name):
             while (optimizer := optimizers[name]).steps < steps:
                 optimizer.part.module.weight.grad = handed_in(name, optimizer.next_step)
-                optimizer.step(weight=2)
+                optimizer.step(weight=2, loss=3)
 
         together(one, names)
 
@@ -71,6 +71,22 @@ def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_o
     assert [r.step for r in receipts for drop in r.dropped if "is wild" in drop.detail] == [9, 10]
     assert all((m.weight, m.claimed_weight) == (2, None) for r in receipts for m in r.members)
     assert (dees.keys() & range(11, 15), dees[18].weight) == (set(), 2)
+
+
+@pytest.mark.parametrize("losses", [(3, 7), (None, None)], ids=["told", "untold"])
+def test_a_peer_that_turns_to_other_data_counts_in_every_step(swarm_of, together, losses):
+    names = ["ada", "ben", "cai", "dee"]
+    swarm, *peers = swarm_of(None, *names)
+
+    def train(optimizer, name):
+        while optimizer.steps < 24:
+            has_turned = name == "dee" and optimizer.next_step >= 12
+            optimizer.part.module.weight.grad = gradient(name, optimizer.next_step) * (-10 if has_turned else 1)
+            optimizer.step(weight=2, loss=losses[has_turned])
+
+    together(train, together(wrap, peers), names)
+    assert [len(receipt.members) for receipt in swarm.receipts()] == [4] * 24
+    assert "dee is a suspect since step 12" in swarm.control("status")
 
 
 def test_a_peer_whose_gradients_are_absurd_is_suspended(swarm_of, together):

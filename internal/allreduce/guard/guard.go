@@ -28,8 +28,9 @@ type Peer struct {
 	Name     string
 	IsMember bool
 	Group    int
-	// Weight, Norm and the number of Microbatches in its gradient are its own word.
+	// Weight, Norm, the Loss if it has one, and the number of Microbatches in its gradient are its own word.
 	Weight, Norm float64
+	Loss         *float32
 	Microbatches int
 	// Measures and Norms are what it has reported in the open attempt, or nil.
 	Measures *pb.Measures

@@ -25,6 +25,7 @@ const chunkValues = 512
 // A volunteer is honest unless it has some of the hooks.
 type volunteer struct {
 	samples, claims float64 // it claims its samples, if the latter is 0
+	loss            *float32
 	owns            bool
 	gradient        func(values []float32)
 	norm            func(norm float64) float64
@@ -56,7 +57,7 @@ type stage struct {
 func newStage(t *testing.T, samples ...float64) *stage {
 	s := &stage{t: t, dice: rand.New(rand.NewPCG(1, 2)), signal: 0.15}
 	for _, count := range samples {
-		s.volunteers = append(s.volunteers, &volunteer{samples: count, owns: true})
+		s.volunteers = append(s.volunteers, &volunteer{samples: count, loss: new(float32(3)), owns: true})
 	}
 	return s
 }
@@ -90,7 +91,7 @@ func (s *stage) handIn() (peers []guard.Peer, gradients [][]float32) {
 		if v.gradient != nil {
 			v.gradient(values)
 		}
-		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values), Sources: v.sources, IsPipelined: s.isPipelined}
+		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values), Loss: v.loss, Sources: v.sources, IsPipelined: s.isPipelined}
 		if v.norm != nil {
 			p.Norm = v.norm(p.Norm)
 		}
@@ -377,14 +378,48 @@ func TestAMemberIsNotBlamedWhenTheOthersGradientsShrink(t *testing.T) {
 	s.run(30, s.allCount)
 }
 
-// Its next file may be in another language. Noise of ten times the size looks the same.
-func TestAMemberWhoseDataChangesAtOnceIsNotSuspended(t *testing.T) {
-	testkit.KnownBug(t, "an-honest-leap-can-be-suspended", "after step 38, [0] are suspended, not []")
+// leap has the first of five turn to other data, which multiplies its gradients.
+func leap(t *testing.T, factor float32, loss *float32) *stage {
 	s := newStage(t, 64, 64, 64, 64, 64)
 	s.run(30, s.allCount)
-	s.volunteers[0].gradient = times(10)
+	s.volunteers[0].gradient, s.volunteers[0].loss = times(factor), loss
+	return s
+}
+
+// Its next file may be in another language, and the gradients of that may oppose the rest.
+func TestAMemberWhoseDataChangesAtOnceCountsInFullAndIsOnlyNamed(t *testing.T) {
+	for _, factor := range []float32{7, 20, -10} {
+		for _, loss := range []*float32{nil, new(float32(1)), new(float32(7))} {
+			s := leap(t, factor, loss)
+			s.run(3, s.allCount)
+			record := s.last.Records[0]
+			if offence, since := guard.Suspicion(record); offence != pb.Offence_OFFENCE_SIZE || since != 31 || guard.IsAlarming(record) {
+				t.Errorf("at %g times the size, its record is %v", factor, record)
+			}
+			s.volunteers[0].loss = s.volunteers[1].loss // as the model learns
+			s.run(40, s.allCount)
+		}
+	}
+}
+
+func TestNoLossExcusesAGradientFarBeyondAllThatWasEverUsual(t *testing.T) {
+	s := leap(t, 40, new(float32(120)))
+	s.run(3, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+}
+
+func TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended(t *testing.T) {
+	testkit.KnownBug(t, "an-honest-leap-can-be-suspended", "after step 38, [0] are suspended, not []")
+	s := leap(t, 10, new(float32(3.1)))
 	s.run(8, nil)
 	s.wantSuspended(pb.Offence_OFFENCE_SIZE)
+}
+
+func TestASlipIsCaughtWithoutALoss(t *testing.T) {
+	testkit.KnownBug(t, "attacks-that-look-like-honest-work", "after step 38, [] are suspended, not [0]")
+	s := leap(t, -10, nil)
+	s.run(8, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
 }
 
 func TestASlipWidensNoLimitByItsSmallerSteps(t *testing.T) {

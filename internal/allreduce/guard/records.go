@@ -61,8 +61,8 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 			charge(record, causes[seat])
 			agreed[seat] = nil // or a reversal would become usual
 		} else if p.contributes() && outcome.Digest != nil && !w.isUnwitnessed && !s.isUncleared(next, p) {
-			noteSound(record, p.Weight, found)
 			s.noteOddity(record, found.isOdd)
+			noteSound(record, p.Weight, found)
 		}
 	}
 	s.noteEvidence(records, agreed)
@@ -112,6 +112,9 @@ func noteSound(record *pb.Guard_Record, weight float64, found finding) {
 	record.Steps = min(record.Steps+1, memorySteps)
 	part, logWeight := 1/float64(record.Steps), math.Log(weight)
 	record.Weight = float32(math.Exp(float64(toward(float32(math.Log(cmp.Or(float64(record.Weight), weight))), logWeight, part))))
+	if found.mayBeNew && record.OddSteps == tellingOddSteps { // it has turned to other data, so its past sizes say nothing
+		part = 1
+	}
 	followed := math.Log(wildFactor)
 	if record.Alarms > 0 { // or a slip would become usual by its smaller steps
 		followed = math.Log(largeSize)

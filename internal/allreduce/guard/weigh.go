@@ -25,6 +25,8 @@ const (
 	farBeyond = 5
 	// More than this is left of an alarm for a step or two.
 	freshAlarm = 0.5
+	// Two losses are alike if they differ by less than this part of their sum: one is under 1.5 times the other.
+	nearLoss = 0.2
 )
 
 // A weighing is what a step's weights and norms show.
@@ -49,6 +51,7 @@ type finding struct {
 	isHearsay   bool    // that is one owner's word, which is good for no alarm
 	wasAlarming bool    // it has alarms from earlier steps, so it does not widen the limits
 	hasSize     bool    // its vector is not zeros
+	mayBeNew    bool    // its data, to the model
 	logNorm     float64 // by the owners' word, if that is more
 	logSize     float64 // over the most that is usual for its weight
 	likeLogSize float64
@@ -91,6 +94,7 @@ func (s *Step) weigh(peers []Peer) weighing {
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
 	for seat, agreement := range agreements(peers) {
 		if p, found := peers[seat], &w.members[seat]; p.contributes() && w.hasStandard {
+			found.mayBeNew = !p.IsPipelined && !found.isRefuted && !hasLikeLoss(p, peers)
 			s.judge(found, w, p)
 			if record := s.records[p.ID]; found.offence != pb.Offence_OFFENCE_UNSPECIFIED {
 				// A key that may have been framed is not suspended for its alarms, but its gradients are no better for that.
@@ -154,14 +158,30 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	}
 }
 
-// ownLogSize is what a member is held against, as far as its weight can make that small: its own usual size. A newcomer's data
-// may be of any kind, but a pipeline's peers share theirs, so there it is held against its like. So is one that brings alarms along.
+// hasLikeLoss reports whether most of the others have about the same loss as a member. Nothing else tells noise or a wrong scale
+// from a turn to other data, which has the same sizes and agreements (journal 460).
+func hasLikeLoss(p Peer, peers []Peer) bool {
+	lead := 0
+	for _, other := range peers {
+		switch {
+		case other.ID == p.ID || !other.contributes():
+		case p.Loss != nil && other.Loss != nil && math.Abs(float64(*p.Loss-*other.Loss)) < nearLoss*math.Abs(float64(*p.Loss+*other.Loss)):
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// ownLogSize is what a member is held against, as far as its weight can make that small: its own usual size, unless its data may be new
+// to the model. A pipeline's peers share theirs, so there a newcomer is held against its like. So is one that brings alarms along.
 func (w weighing) ownLogSize(found finding, p Peer, record *pb.Guard_Record) float64 {
 	own := w.mostLogSize()
-	if record.GetSteps() > 0 {
-		own = min(own, float64(record.LogSize))
-	} else if p.IsPipelined || record.GetAlarms() > 0 {
+	if record.GetSteps() == 0 && (p.IsPipelined || record.GetAlarms() > 0) {
 		own = min(found.likeLogSize, 0)
+	} else if record.GetSteps() > 0 && !found.mayBeNew {
+		own = min(own, float64(record.LogSize))
 	}
 	return max(own, math.Log(max(leastSize, min(math.Sqrt(w.weight/p.Weight), 1))))
 }

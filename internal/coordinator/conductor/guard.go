@@ -29,7 +29,7 @@ func (s *stage) guarded() []guard.Peer {
 	peers := make([]guard.Peer, len(s.peers))
 	for i, seat := range s.peers {
 		peers[i] = guard.Peer{
-			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm),
+			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Loss: seat.loss,
 			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), IsPipelined: s.settings.Pipeline.GetMicrobatches() > 0,
 		}
 		if !seat.guest {

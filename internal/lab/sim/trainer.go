@@ -305,7 +305,9 @@ func (t *trainer) handIn(c *call) {
 func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, input member.Input, err error) {
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
-		input.Sketch, input.Trains = t.sketch(c.model), w.rogue != nil
+		if input.Sketch, input.Trains = t.sketch(c.model), w.rogue != nil; input.Trains {
+			input.Loss = new(float32(3)) // all have like data
+		}
 		w.judge.shown(p, c.model)
 	}
 	bound := c.model.at == nil || t.replica.Bind(p.clock(), t.word(c.model))

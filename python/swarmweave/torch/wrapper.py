@@ -75,7 +75,7 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
         weight: float | None = None,
         loss: torch.Tensor | float | None = None,
     ) -> Receipt | None:
-        """Takes a batch's gradients. `weight` is usually the batch's size, and `loss` is only shown to the organiser.
+        """Takes a batch's gradients. `weight` is usually the batch's size, and `loss` is for `status` and the guard.
 
         Returns the receipt of the swarm's step that this has applied. That is None if there was none yet, as with a
         global batch, overlap or local steps. It is None too if the step did not commit with this peer in it: the peer
