@@ -13,7 +13,8 @@ func (s *stage) admission() admission.Stage {
 	seats := each(s.seats, func(seat *seat) admission.Seat {
 		silence := seat.silence(s.tickedAt).GetReason()
 		isSilent := silence == pb.Drop_REASON_SILENT
-		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || seat.hasMovedOn() || seat.isOutFor(pb.Drop_REASON_RESTING)
+		hasLeft := seat.absence(s.tickedAt).GetReason() == pb.Drop_REASON_LEFT
+		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || hasLeft || seat.isOutFor(pb.Drop_REASON_RESTING)
 		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
 			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1 && seat.absent,

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Three of five hand in, and are lost. That one of them later offers a bad input does not make its first one weigh nothing.
@@ -58,7 +57,6 @@ func TestAStepWhoseVotersAreMostlyRefusedDoesNotWaitForItsDeadline(t *testing.T)
 }
 
 func TestGoodbyesOutliveTheirLeader(t *testing.T) {
-	testkit.KnownBug(t, "a-new-leader-forgets-goodbyes", "only 2 of 5 contributors")
 	s := newScript(t, slices.Repeat([]float32{fastLink}, 5)...)
 	s.play(scriptedDeadline, s.holding)
 	s.config.LastReceipts = []*pb.Receipt{s.nextStep()}

@@ -141,6 +141,9 @@ func (s *seat) absence(now time.Time) *pb.Drop {
 	if s.hasMovedOn() {
 		return s.dropped(pb.Drop_REASON_LEFT, "a newer plan had already moved it to another stage")
 	}
+	if s.hello == nil && s.isOutFor(pb.Drop_REASON_LEFT) {
+		return s.drop // an earlier conductor has sealed that in a schedule
+	}
 	if s.isElsewhere() && s.seat.stage.step+1 < s.stage.step {
 		return s.dropped(pb.Drop_REASON_CATCHING_UP, "it has steps to finish in stage %d before it moves", s.seat.stage.index)
 	}
