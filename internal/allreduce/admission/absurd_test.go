@@ -3,6 +3,7 @@ package admission_test
 import (
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -27,12 +28,38 @@ func TestAnAbsurdGradientIsLeftOutBesideZeros(t *testing.T) {
 	}
 }
 
+// joined is the step after four have joined a founder whose norms are the largest, and have made one step with it.
+func joined(stepsAlone uint64, founder float64) admission.Stage {
+	five := withWeights(1, 1, 1, 1, 1)
+	five.Seats[0].Norm = founder
+	first := after(withNorms(founder), five)
+	first.Last.Step = stepsAlone
+	return after(first, five)
+}
+
 func TestALoneFirstStepDoesNotMakeAnAbsurdNormUsual(t *testing.T) {
+	if got := joined(1, 1e8).Absurd(); len(got) != 1 || got[0].Seat != 0 {
+		t.Errorf("it leaves out %v", got)
+	}
+	if got := joined(1, 900).Last.Scale; got.Norm != 900 {
+		t.Errorf("a founder that is not absurd leaves the scale %v", got)
+	}
+}
+
+func TestAFounderThatHasLongBeenAloneDoesNotMakeAnAbsurdNormUsual(t *testing.T) {
 	testkit.KnownBug(t, "a-lone-first-step-blunts-the-absurd-rule", "the absurd gradient counts")
-	switch got := after(withNorms(1e8), withNorms(1e8, 1, 1, 1, 1)).Absurd(); {
+	switch got := joined(40, 1e8).Absurd(); {
 	case len(got) == 0:
 		t.Error("the absurd gradient counts")
 	case len(got) > 1 || got[0].Seat != 0:
 		t.Errorf("sound gradients are left out: %v", got)
+	}
+}
+
+func TestAJoinerWithUnlearntDataLowersNoScale(t *testing.T) {
+	s := after(withWeights(1, 1), withWeights(1, 1, 1))
+	s.Seats[0].Norm, s.Seats[1].Norm = 1e-6, 1e-6
+	if got := s.Scale(); got.Norm != 1 {
+		t.Errorf("the scale is %v", got)
 	}
 }

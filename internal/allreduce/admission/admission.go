@@ -42,7 +42,21 @@ func (s Stage) Scale() *pb.Scale {
 	members := Stage{Seats: slices.DeleteFunc(slices.Clone(s.Seats), func(seat Seat) bool { return !seat.isMember() })}
 	weight, norm := members.medians()
 	last := s.Last.GetScale()
+	if s.hasAbsurdFounder(members) {
+		last = nil
+	}
 	return &pb.Scale{Weight: raise(last.GetWeight(), weight), Norm: raise(last.GetNorm(), norm)}
+}
+
+// hasAbsurdFounder reports whether one or two have set the scale without a majority, and the first majority finds one of them absurd.
+// After so many steps that says nothing, as a model may have learnt most samples by heart.
+func (s Stage) hasAbsurdFounder(members Stage) bool {
+	const firstSteps = 4
+	voters := s.voters()
+	return s.Last.GetStep() < firstSteps && len(voters) <= 2 && slices.ContainsFunc(members.Absurd(), func(r Rejection) bool {
+		_, votes := voters[members.Seats[r.Seat].ID]
+		return votes
+	})
 }
 
 // raise follows a peak, but at most doubles it, so that one wild step cannot blunt the rules for good.
