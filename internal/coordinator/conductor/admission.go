@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
@@ -27,9 +28,9 @@ func (s *stage) admission() admission.Stage {
 }
 
 // hasWaited reports whether a trainer that would follow a refused input with another has had time to.
-func (s *seat) hasWaited() bool {
-	return time.Duration(s.handIn().GetAgeMs())*time.Millisecond > commit.SilentAfter
-}
+func (s *seat) hasWaited() bool { return s.waited() > commit.SilentAfter }
+
+func (s *seat) waited() time.Duration { return time.Duration(s.handIn().GetAgeMs()) * time.Millisecond }
 
 // screen compares the hand-ins with each other, and reports whether it has left any out.
 func (s *stage) screen(now time.Time) bool {
@@ -51,4 +52,16 @@ func (s *stage) hasQuorum(now time.Time) bool {
 		s.abort(now, err.Error())
 	}
 	return !s.lacksQuorum
+}
+
+// awaitsVoters keeps a step with nothing but refused inputs open for a deadline, like any other that falls short.
+// An earlier abort would end the other voters' votes sooner, and leave a refused peer as its own measure.
+func (s *stage) awaitsVoters(now time.Time) bool {
+	waits := func(seat *seat) bool { return seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.waited() <= s.deadline }
+	isOverdue := s.started() && s.elapsed(now) > s.deadline
+	if s.isPipelined() || isOverdue || slices.ContainsFunc(s.seats, (*seat).isMember) || !slices.ContainsFunc(s.seats, waits) {
+		return false
+	}
+	known := s.admission()
+	return known.Shortfall() != nil && !known.IsMostlyRefused()
 }

@@ -72,3 +72,34 @@ func TestGoodbyesOutliveTheirLeader(t *testing.T) {
 		t.Errorf("the step says %q", s.outcome.GetAborted())
 	}
 }
+
+// An early abort would strike the others off, and leave the refused one as its own measure.
+func TestAStepWithOnlyARefusedInputWaitsForTheOtherVoters(t *testing.T) {
+	for name, spoil := range map[string]func(*scriptedPeer){
+		"absurd": func(p *scriptedPeer) { p.norm = 1e8 },
+		"NaN":    func(p *scriptedPeer) { p.refused = "value 7 is NaN" },
+	} {
+		for _, away := range []time.Duration{scriptedDeadline / 2, scriptedHardEnd} {
+			s := newScript(t, slices.Repeat([]float32{fastLink}, 5)...)
+			for _, p := range s.peers {
+				p.norm = 1
+			}
+			s.play(scriptedDeadline, s.holding)
+			s.nextStep()
+			for i, p := range s.peers {
+				p.dead, p.idle, p.handedInAt = i > 0, i > 0, s.now
+			}
+			spoil(s.peers[0])
+			s.play(away, s.holding)
+			if (s.outcome != nil) != (away > scriptedDeadline) {
+				t.Fatalf("beside an input that is %s, the outcome after %v is %v", name, away, s.outcome)
+			}
+			for _, p := range s.peers {
+				p.dead, p.idle = false, false
+			}
+			if s.play(scriptedDeadline, s.holding); away < scriptedDeadline && (len(s.outcome.GetMembers()) != 4 || s.hasMember(0)) {
+				t.Errorf("beside an input that is %s, the outcome is %v", name, s.outcome)
+			}
+		}
+	}
+}

@@ -54,6 +54,10 @@ func (s *stage) assess(now time.Time) bool {
 	if s.refuseDiverged(now) || s.refuseBarred(now) {
 		return false
 	}
+	if s.awaitsVoters(now) {
+		s.lacksQuorum = true
+		return false
+	}
 	if why := cmp.Or(s.whyTied(now), s.whyHopeless(now)); why != "" {
 		s.abort(now, why)
 		return false
