@@ -11,4 +11,6 @@ But a chunk's round trip took 58 µs in place of 36, and it would change the byt
 
 **Why the peer cannot align them.** It is given one vector of the run's length, with no room for padding.
 
+**Why it stays.** Either way out changes a protocol: another coding changes the bytes that peers send and store, and tensors' edges need a new field in the local API.
+
 **Test.** `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` is expected to fail.

@@ -17,6 +17,7 @@ The slices' chunks are added up only if every member has sketched the same ones.
 ## Open
 
 Each test is marked as expected to fail. Revoke the key, and rewind.
+K45, K46, K60, K61 and K62 need a second machine to repeat a peer's work, and so new messages. A rule against K49, K50, K51 or K52 would wrong an honest peer, or open another of them.
 
 | | Why no rule closes it | Test |
 | --- | --- | --- |

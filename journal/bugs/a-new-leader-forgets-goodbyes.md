@@ -1,13 +1,13 @@
 # A new leader forgets the open step's goodbyes
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** a model testing plain averages from outside.
 
-**How it shows.** Three of five leave, and the leader is killed within that step. The step aborts, with the leavers as silent voters.
+**How it showed.** Three of five leave, and the leader is killed within that step. The step aborted, with the leavers as silent voters.
 
-**Cause.** A goodbye is only in the leader's memory until the next receipt.
+**Cause.** The new leader took their drops from the old one's schedule, but asked only their own reports who had left.
 
-**Left to try.** Keep goodbyes in the open round's record, even before the round has begun.
+**Fix.** A goodbye in that schedule stands until its peer is heard again.
 
-**Test**, marked as expected to fail: `TestGoodbyesOutliveTheirLeader`.
+**Test.** `TestGoodbyesOutliveTheirLeader`. On real processes the step now committed in 3 runs of 3.

@@ -1,13 +1,19 @@
-# An honest member whose data changes at once can be suspended
+# An honest member whose gradients leap, and whose loss does not, can be suspended
 
 **Open.** WRONG
 
-**Found by** a model, while fixing [the joiner's case](an-honest-joiner-can-be-suspended.md). It is shown on the guard's core only.
+**Found by** a model, while fixing [the joiner's case](an-honest-joiner-can-be-suspended.md).
 
-**How it shows.** A member's gradients leap to over 5 times their usual size and stay there for 3 to 10 steps, as when it goes from prose to digits with large batches. It is told that it is suspended, and `status` says so.
+**How it showed.** A member turns to other data, as from prose to digits, and its gradients leap to over 5 times their usual size. It was suspended in 22 of 28 runs, and the model never learnt that data.
 
-**Cause.** That is the rule against noise and a wrong scale, which have the same size and agreement.
+**Cause.** That was the rule against noise and a wrong scale, which have the same size and agreement.
 
-**Left to try.** The honest size falls as the model learns, but took from 4 to over 30 steps to. Noise that counts for 10 steps already costs 2% of a short run's loss.
+**What is fixed.** [Outside a pipeline, a leap is an alarm only beside a loss like the others'](../460-a-leap-and-its-loss.md). Any other member may have what a newcomer may, and is only named. All 28 now count in every step.
+The tests are `TestAMemberWhoseDataChangesAtOnceCountsInFullAndIsOnlyNamed` and `test_a_peer_that_turns_to_other_data_counts_in_every_step`.
 
-**Test**, marked as expected to fail: `TestAMemberWhoseDataChangesAtOnceIsNotSuspended`.
+**Cost.** [A slip of up to 25 times the largest usual size counts until it is revoked](attacks-that-look-like-honest-work.md), if its member tells no loss, or has always had another.
+
+**What stays.** The new data has the usual loss, within a factor of 1.5, and still over 5 times the size. That took one repeated line, in batches of 4,096. Its member is told that it is suspended, and `status` says so.
+All that a peer reports is then as for noise or a wrong scale, and to spare it would spare those in every run. To tell them apart takes a second computation of the same samples, and so new messages.
+
+**Test**, marked as expected to fail: `TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended`.

@@ -127,7 +127,7 @@ The proofs and later finds that are not fixed.
 | --- | --- |
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
-| [An honest member whose data changes at once can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseDataChangesAtOnceIsNotSuspended` |
+| [An honest member whose gradients leap, and whose loss does not, can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended` |
 | [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [A trainer that checks no `result_sum` can read a damaged result](../bugs/an-unchecked-result-can-be-damaged.md) | `test_a_trainer_that_checks_no_sum_reads_no_damaged_result` |
@@ -137,8 +137,7 @@ The proofs and later finds that are not fixed.
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
 | [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
-| [A new leader forgets the open step's goodbyes](../bugs/a-new-leader-forgets-goodbyes.md) | `TestGoodbyesOutliveTheirLeader` |
-| [An absurd gradient that makes step 1 alone counts for good](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) | `TestALoneFirstStepDoesNotMakeAnAbsurdNormUsual` |
+| [An absurd gradient counts for good if its sender began the run alone](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) | `TestAFounderThatHasLongBeenAloneDoesNotMakeAnAbsurdNormUsual` |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
