@@ -128,7 +128,6 @@ The proofs and later finds that are not fixed.
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [An honest member whose gradients leap, and whose loss does not, can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended` |
-| [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
 | [A trainer that checks no `result_sum` can read a damaged result](../bugs/an-unchecked-result-can-be-damaged.md) | `test_a_trainer_that_checks_no_sum_reads_no_damaged_result` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
