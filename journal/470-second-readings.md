@@ -16,17 +16,19 @@ A model that wrote none of these changes read each, and asked whether the old ch
 | `ce46d6b2`: `==` became `<=` | Yes. | **Too loose, and [replaced](bugs/a-test-counts-conductors-by-the-log.md).** |
 | `880f810e`: the long dead may abort a step | **No.** On that commit the audit's `deaths` aborted a step with 10 sound members. | **Restored** by `60e9b9f6`, whose judge is stricter than the one before both. |
 | `880f810e`: no newcomer stands in, a third peer joins after step 1, and refused inputs abort early | Yes, as founders now vote. | Stands. No assertion on lost steps has changed. |
+| `3e1eb00c`: a leaver is not one of three sound disks | Yes: in two fresh seeds that it failed, most of the stage had just left. | Stands. |
+| The guard's tests of leaps tell a loss | No, but the rule has [changed on purpose](460-a-leap-and-its-loss.md). | **Weaker** for a trainer that tells no loss. That case has its own marked test and its line in the documents, and the audit's `guard` passes without a loss. |
 
 ## The audit
 
-The six swarms of [the failed audit](449-the-whole-audit-and-a-sweep.md) were traced from its records, and run again on `36a8419f`.
+The six swarms of [the failed audit](449-the-whole-audit-and-a-sweep.md) were traced from its records, and run again on `36a8419f` and on `893cf445`.
 
 | Swarm | Cause | Again |
 | --- | --- | --- |
 | `guests`, `guests-apart`, `drafts-guests`: a hand-in did not stand | [The judge](bugs/the-audit-misses-a-move-and-a-blackout.md) | Eight more such, and none with the mended rule |
 | `pipeline`: dealt twice | [A blackout that the trial did not record](bugs/the-audit-misses-a-move-and-a-blackout.md) | Passed |
 | `guests-apart`: no aggregator | [Open](bugs/a-mover-cannot-own-for-its-new-stage.md) | Did not show |
-| `resting`: no recovery | [Open](bugs/fast-joiners-trail-three-slow-members.md) | Passed |
+| `resting`: no recovery | [Open](bugs/fast-joiners-trail-three-slow-members.md) | Passed once, and failed once |
 | `spares`: 9.1 s | [Open](bugs/rounds-end-late-without-a-fault.md) | Passed |
 
 So those three can still fail an audit now and then. Each costs time or one step, and no average or state was wrong.

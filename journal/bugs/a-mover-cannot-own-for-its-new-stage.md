@@ -2,7 +2,7 @@
 
 **Open.** MINOR
 
-**Found by** the audit's `guests-apart`, in one step of about 700.
+**Found by** the audit's `guests-apart`, in one step of three runs.
 
 **How it shows.** Stages pass no microbatches, and only two peers can be dialled. One is paused. A step aborts, as "no peer can aggregate", though the other is sound. The next commits once the first is back.
 

@@ -2,12 +2,13 @@
 
 **Open.** MINOR
 
-**Found by** the audit's `resting`, in one run of two.
+**Found by** the audit's `resting`, in two runs of three.
 
-**How it shows.** A pipeline with overlap loses a stage's workers, and three peers on 1.5 Mbit/s take over. Every step commits. A fast peer that the plan moves there gets a result every 10 s, while a step comes every 5.5 s. It was not in after 60 s.
+**How it shows.** A pipeline with overlap loses a stage's workers, and three peers on 1.5 Mbit/s take over. Every step commits. A fast peer that the plan moves there gets a result every 10 s, while a step comes every 5.5 s. Once it got in only after 128 s, when a fault had made a step abort. Steps then took under a second.
 
 **Cause.** Rounds and microbatches fill the members' uplinks. Only [a respite](../366-a-respite-for-joiners.md) would free them, and a stage of three or more gives none, as it does not need the joiner to be safe.
+Nor does a round wait for it, as with overlap the microbatches are over by then. So its drop promises a wait that does not come.
 
-**Not tried.** A respite in any stage. In a large run somebody is always joining, and each could then stop the whole pipeline. `starvesJoiners` would not confine that to this case: by its estimate these three have room.
+**Not tried.** A respite in any stage. In a large run somebody is always joining, and each could then stop the whole pipeline. `starvesJoiners` would not confine that to this case: by its estimate these three have room. A respite only for a joiner whose uplink exceeds all the members' together might.
 
 **Test**, marked as expected to fail: `TestFastJoinersBesideThreeSlowMembersGetInAsSoon`. Its joiners take 246 s, where they take under 70 s beside one such member.

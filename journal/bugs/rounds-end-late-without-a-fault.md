@@ -11,7 +11,7 @@
 - At the deadline, that member passed for punctual by the estimate of its link, and its sound owner lost its slices. [Blame now goes by the parts that have arrived](../381-who-is-waited-for.md) (`TestSendersThatAreJustTooSlowCostTheirOnlyOwnerNoSlices`).
 
 **What is left.** Two senders that have served other owners, and then stall on the same one, cost it its slices. An owner whose disk has stalled gives the same reports, so either answer is wrong in one case. This one drops nobody.
-The audit's `spares` still showed that choice once in two runs. Two members on 1 Mbit/s had a joiner beside them, and the only owner lacked the other's parts at the deadline. Its slices moved to that other, and the round took 9.1 s. To drop it would have aborted the pipeline's step.
+The audit's `spares` still showed that choice once in three runs. Two members on 1 Mbit/s had a joiner beside them, and the only owner lacked the other's parts at the deadline. Its slices moved to that other, and the round took 9.1 s. To drop it would have aborted the pipeline's step.
 Rounds past the hard end on an overloaded machine were not traced.
 
 **Test.** `TestTwoSlowSendersCostNoSoundOwnerItsSlices` is expected to fail.
