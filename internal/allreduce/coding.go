@@ -141,11 +141,15 @@ func (s *Schedule) MeanCoder(group int) quantize.Coding {
 	if !s.linked || s.ResultBits == 0 {
 		return ResultCoder(s)
 	}
-	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))
-	if s.Layout.Bits.IsRate() {
-		return quantize.Coding{Bits: quantize.MaxRate, Rotation: rotation}
+	return quantize.Coding{Bits: BitsOfMeans(s.Layout.Bits), Rotation: quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))}
+}
+
+// BitsOfMeans is the precision of several groups' means, for that of their result.
+func BitsOfMeans(result quantize.Bits) quantize.Bits {
+	if result.IsRate() {
+		return quantize.MaxRate
 	}
-	return quantize.Coding{Bits: max(quantize.MaxBits, s.Layout.Bits), Rotation: rotation}
+	return max(quantize.MaxBits, result)
 }
 
 // A Coded is a schedule or a receipt.

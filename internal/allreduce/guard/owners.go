@@ -35,8 +35,8 @@ type Result struct {
 	Digest vector.Digest
 	Chunks int
 	Slices []allreduce.Slice
-	// Noise is the expected squared error of its coding, over its squared norm.
-	Noise float64
+	// Noise is the expected squared error of its coding, over its squared norm. MeansNoise is that of a group's mean, or 0 in a stage of one group.
+	Noise, MeansNoise float64
 	// HasMoved says that chunks have changed hands, so Slices may not name who computed them.
 	HasMoved bool
 	// IsLate says that there is no time to make another.

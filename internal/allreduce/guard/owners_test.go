@@ -1,6 +1,7 @@
 package guard_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 func TestNoLieInADrawnChunkCommitsHoweverFewOrLightTheOthersAre(t *testing.T) {
@@ -217,5 +219,43 @@ func TestAResultThatTheSumsRefuteTooLateDoesNotCommit(t *testing.T) {
 	result.IsLate = true
 	if v := guard.New(1, nil).Review(peers, result); v.Abort == "" {
 		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+// The heavy member's group has nearly the result for its mean, so that is coded twice.
+func TestTheSumsAllowForTheCodingOfTheGroupsMeans(t *testing.T) {
+	const chunks, bits = 16, quantize.Bits(8)
+	dice, weights := rand.New(rand.NewPCG(1, 2)), []float64{32, 1}
+	coded := func(values []float32) []float32 {
+		coding, decoded := quantize.Coding{Bits: bits, Rotation: quantize.NewRotation(dice.Uint64())}, make([]float32, len(values))
+		coding.Decode(decoded, coding.Encode(nil, values, 0), 0)
+		return decoded
+	}
+	for step := range uint8(40) {
+		peers, digest, lie := make([]guard.Peer, 2), vector.Digest{step}, 1+0.05*float32(step%2)
+		for seat, weight := range weights {
+			peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Group: seat, Weight: weight, Norm: 1, Measures: &pb.Measures{}}
+		}
+		for range chunks {
+			parts, mean := [2][chunkValues]float32{}, make([]float32, chunkValues)
+			for seat := range parts {
+				for i := range chunkValues {
+					parts[seat][i] = float32(dice.NormFloat64())
+				}
+				for i, value := range coded(parts[seat][:]) {
+					mean[i] += lie * value * float32(weights[seat]/33)
+				}
+			}
+			mean = coded(mean)
+			for seat, p := range peers {
+				p.Measures.Residuals, _ = guard.AppendResidual(p.Measures.Residuals, digest, parts[seat][:], mean)
+			}
+		}
+		v := guard.New(1, nil).Review(peers, guard.Result{
+			Digest: digest, Chunks: chunks, Slices: []allreduce.Slice{{To: chunks}}, Noise: bits.Noise(), MeansNoise: bits.Noise(), IsLate: true,
+		})
+		if (v.Abort != "") != (lie != 1) {
+			t.Fatalf("on %g times the true mean, the verdict is %+v", lie, v)
+		}
 	}
 }

@@ -85,7 +85,8 @@ func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 	tallies := make([]tally, len(peers))
 	proofs = make([]proof, len(peers))
 	drawn, worst := commonDraw(peers, result), 0.0
-	chunkErrors, isComplete := relativeErrors(peers, len(drawn), result.Noise)
+	// A group's mean is the result plus its deviation from that, so it has at most twice the squares of both.
+	chunkErrors, isComplete := relativeErrors(peers, len(drawn), result.Noise+2*result.MeansNoise)
 	for i, relative := range chunkErrors {
 		for _, seat := range result.ownersOf(int(drawn[i])) {
 			t := tallies[seat]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
@@ -128,8 +129,12 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 		return true
 	}
 	moved, _, _ := vector.ParseSet(s.schedule.GetMovedChunks())
+	bits, hardness, meansNoise := cmp.Or(s.round.ResultBits(), quantize.Lossless), 1+s.hardness.excess(), 0.0
+	if s.groups > 1 {
+		meansNoise = allreduce.BitsOfMeans(bits).Noise() * hardness
+	}
 	verdict := s.guard.Review(s.guarded(), guard.Result{
-		Digest: result.Digest, Chunks: s.layout.Chunks(), Slices: s.slices, Noise: cmp.Or(s.round.ResultBits(), quantize.Lossless).Noise() * (1 + s.hardness.excess()),
+		Digest: result.Digest, Chunks: s.layout.Chunks(), Slices: s.slices, Noise: bits.Noise() * hardness, MeansNoise: meansNoise,
 		HasMoved: len(moved) > 0, IsLate: !s.hasTimeToMove(now), IsLastOwner: func(i int) bool { return s.isLastOwner(s.peers[i]) },
 	})
 	switch {
