@@ -72,11 +72,11 @@ type silence struct{ isPossible, isSure bool }
 
 func (j *judge) noteSilences(t *term, r *pb.Receipt) {
 	for _, id := range j.w.awake(r.Stage, r.Step) {
-		at, isHeard := t.heardAt[id]
+		at, isHeard := t.newsAt[id]
 		isNamed := r.DropOf(id).GetReason() == pb.Drop_REASON_SILENT
 		j.silences[[2]uint64{id, r.Step}] = silence{
 			isPossible: !isHeard || j.w.now-at >= silentAfter || isNamed,
-			isSure:     isNamed && j.w.now-max(at, t.reached[r.Stage], t.deafUntil) > silentAfter+time.Second,
+			isSure:     isNamed && j.w.now-max(t.heardAt[id], t.reached[r.Stage], t.deafUntil) > silentAfter+time.Second,
 		}
 	}
 }

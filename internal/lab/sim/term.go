@@ -36,6 +36,8 @@ type term struct {
 	reached               map[uint32]time.Duration // by stage: when it first heard one of its peers
 	knownStep             [mostStages]uint64       // the last that it knows to be stored
 	heardAt               map[uint64]time.Duration // by peer
+	newsAt                map[uint64]time.Duration // likewise, of a report that no later one had overtaken
+	newest                map[[2]uint64]uint64     // the highest number of a report, by peer and life
 	deafUntil, listenedAt time.Duration            // the end of the last second in which it heard no seat, and when it last heard one
 	knownRollbacks        int
 	proposed              uint64 // the version of its last plan
@@ -46,6 +48,7 @@ func (w *world) elect() *term {
 	l := &w.ledger
 	l.epoch++
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}, heardAt: map[uint64]time.Duration{}}
+	t.newsAt, t.newest = map[uint64]time.Duration{}, map[[2]uint64]uint64{}
 	t.electedAt, t.reached, t.wholes = w.now, map[uint32]time.Duration{}, map[uint64]*pb.Schedule{}
 	w.judge.noteElection(t)
 	settings := proto.CloneOf(w.settings)
@@ -289,6 +292,9 @@ func (t *term) noteReport(from *peer, report *pb.Report) {
 		t.deafUntil = t.w.now
 	}
 	t.heardAt[from.id], t.listenedAt = t.w.now, t.w.now
+	if life := [2]uint64{from.id, report.Life}; report.Number > t.newest[life] {
+		t.newsAt[from.id], t.newest[life] = t.w.now, report.Number
+	}
 }
 
 // log puts the conductor's own words in the transcript.
