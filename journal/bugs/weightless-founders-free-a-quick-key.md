@@ -8,7 +8,8 @@
 
 **Fix.** Every peer with a trainer before the first commit votes. That was once taken back, as both `TestNothingOfTheSteps…ComesBack` failed, but they only met the abort that one founder of three must cost.
 A late weight after a weight of 0 no longer gives a vote, or slow newcomers could stop a run.
+A model testing that found that two such founders made up the quorum of one trainer in three. So one that has never had a weight abstains in a step in which it hands in none.
 
-**Tests.** `TestAFirstStepWithoutTheOthersWeightsFreesNoQuickKey`, `TestALateWeightAfterWeightsOfZeroGivesNoVote`.
+**Tests.** `TestAFirstStepWithoutTheOthersWeightsFreesNoQuickKey`, `TestAFounderThatHasNeverHadAWeightMakesUpNoQuorum`, `TestALateWeightAfterWeightsOfZeroGivesNoVote`.
 
 **Cost.** A helper with a trainer and no weight votes in a run's first eight steps, so its death can cost an abort.

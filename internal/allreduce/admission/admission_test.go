@@ -234,3 +234,13 @@ func TestARestartInAStageOfThreeLetsNoQuickKeyCommitAlone(t *testing.T) {
 		t.Error("it commits")
 	}
 }
+
+func TestAFounderThatHasNeverHadAWeightMakesUpNoQuorum(t *testing.T) {
+	for lastWeightIn, isShort := range map[uint64]bool{0: true, 1: false} {
+		s := after(withWeights(0, 0, 1, 1, 1), keeping(3, pb.Drop_REASON_NO_HAND_IN, withWeights(0, 0, 1, awaited, awaited)))
+		s.Last.Step, s.Last.Voters = 2, []*pb.Receipt_Voter{{Id: 0, Step: lastWeightIn}, {Id: 1, Step: lastWeightIn}}
+		if err := s.Shortfall(); (err != nil) != isShort {
+			t.Errorf("after weights in step %d, it gets %v", lastWeightIn, err)
+		}
+	}
+}

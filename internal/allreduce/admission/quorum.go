@@ -54,7 +54,9 @@ func (s Stage) Shortfall() error {
 	voters := s.voters()
 	var members, slow int
 	for _, seat := range s.Seats {
-		switch _, votes := voters[seat.ID]; {
+		switch renewed, votes := voters[seat.ID]; {
+		case seat.isMember() && seat.HandedIn && renewed == 0: // it has never had a weight, and says that it has none now
+			delete(voters, seat.ID)
 		case votes && seat.isMember():
 			members++
 		case votes && seat.Drop.Reason == pb.Drop_REASON_TOO_SLOW:
