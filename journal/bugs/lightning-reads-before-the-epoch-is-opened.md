@@ -14,4 +14,4 @@
 
 **Test.** `test_lightning_needs_no_seed_to_keep_a_streams_order`.
 
-**Cost.** Three more private methods of Lightning's loop are used.
+**Cost.** Three more private methods of Lightning's loop are used. If a `setup` before the callback's has the loaders built, the first epoch still needs a seed. A restored loader has [one more limit](a-streams-own-generator-is-rewound.md).

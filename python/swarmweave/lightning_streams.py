@@ -2,8 +2,8 @@
 
 import contextlib
 import copy
+import functools
 import itertools
-import math
 from collections.abc import Callable
 from typing import Any
 
@@ -11,19 +11,20 @@ import lightning
 import torch
 from lightning.fabric.utilities.types import _Stateful
 from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
-from lightning.pytorch.utilities.model_helpers import is_overridden
 
+from .client import log
 from .errors import Error
 from .peer import Peer
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Order, Place, may_remember, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Order, Place, may_remember, note_training, trainer_index
 from .torch.wrapper import Wrapper
 
 STATES = "combined_loader"  # Lightning's key for those of the loaders
+BUILDING = -1  # stands for an epoch: the first one's reading before its hooks, which may set a seed
 
 
 def streams_of(trainer: lightning.Trainer) -> list[Any]:
     combined: Any = trainer.fit_loop._combined_loader
-    return [loader for loader in combined.flattened if _is_stream(loader)]
+    return [loader for loader in ([] if combined is None else combined.flattened) if _is_stream(loader)]
 
 
 def _is_stream(loader: Any) -> bool:
@@ -42,19 +43,20 @@ def forget_other_streams(restored: dict[str, Any], dataset: str) -> None:
 class Opener:
     """Lightning begins to read its loaders as it builds them, before any hook. This opens their epoch first."""
 
-    order: Order
-
     def __init__(self, trainer: lightning.Trainer, peer: Peer, dataset: str) -> None:
         self._trainer, self.peer, self.dataset = trainer, peer, dataset
         self._loop: Any = trainer.fit_loop
         self._reading = contextlib.ExitStack()
         self.restored: dict[str, Any] = {}  # the state of the fit's loop in any checkpoint
-        self._has_opened = False
         self._loop.setup_data, self._loop._load_combined_loader_states = self._build, self._open
 
     def close(self) -> None:
         for name in ("setup_data", "_load_combined_loader_states"):
             vars(self._loop).pop(name, None)
+
+    @functools.cached_property
+    def order(self) -> Order:
+        return Order(self.peer, self.dataset)
 
     def left_at(self) -> Place:
         saved = self.restored.get(IN_CHECKPOINTS)
@@ -62,8 +64,8 @@ class Opener:
 
     def _build(self) -> None:
         loop = self._loop
-        if self._has_opened and loop._combined_loader_states_to_load:  # `estimated_stepping_batches` came first
-            loop._data_fetcher.teardown()
+        if loop._data_fetcher and loop._combined_loader_states_to_load and streams_of(self._trainer):
+            loop._data_fetcher.teardown()  # `estimated_stepping_batches` has had them built with no states
             loop._combined_loader = None
         with self._reading:
             type(loop).setup_data(loop)
@@ -75,8 +77,7 @@ class Opener:
             type(loop)._load_combined_loader_states(loop)
             return
         states, loop._combined_loader_states_to_load = loop._combined_loader_states_to_load, []
-        self.order, self._has_opened = Order(self.peer, self.dataset), True
-        self.order.open(self.left_at().epoch if states else 0)
+        self.order.open((self.left_at().epoch if states else 0) or BUILDING)
         self._reading.enter_context(self.order.generators.lent())
         if states:  # Lightning would leave them out between epochs
             loop._combined_loader._load_state_dicts(states)
@@ -101,8 +102,7 @@ class Reader:
         self._uncounted = progress.current.processed if self._is_restored and not progress.is_last_batch else 0
         self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
         every = trainer.reload_dataloaders_every_n_epochs
-        is_cut = isinstance(trainer.limit_train_batches, int) and not every
-        spans_epochs = is_cut or any(map(may_remember, streams_of(trainer)))
+        spans_epochs = any(map(may_remember, streams_of(trainer)))
         reloaded_in = self._loaded_in(self._place.epoch)
         opened_in = max(self.bookmark.first.epoch, 0 if IN_CHECKPOINTS in restored else left_at.epoch, reloaded_in)
         self._earlier = range(opened_in, self._place.epoch if spans_epochs and not self._is_restored else 0)
@@ -141,22 +141,25 @@ class Reader:
     def _run_epoch(self, _: Any) -> None:
         self._place = max(self._place, Place(self._trainer.current_epoch))
         self._begin(self._place.epoch)
+        for loader in streams_of(self._trainer):
+            note_training(loader)
         self._loop.epoch_loop.restarting = False  # or it would count on from the checkpoint's batch
         self._run(self)
         self._order.epoch_read = self._trainer.current_epoch
 
     def _begin(self, epoch: int) -> None:
-        if epoch == self._begun:
-            return
-        if epoch == self._loaded_in(epoch) or epoch != self._order.epoch_read + 1:
+        if epoch != self._begun:
+            self._open(epoch)
+        if not epoch and not (self._is_restored and self._fetcher.batches):  # or it has drawn its way there
+            self._order.open(0)
+
+    def _open(self, epoch: int) -> None:
+        if epoch != self._begun and (epoch == self._loaded_in(epoch) or epoch != self._order.epoch_read + 1):
             for loader in streams_of(self._trainer):
                 if getattr(loader, "persistent_workers", False):
                     loader._iterator = None  # a new loader's workers have started too early to have the epoch's seed
-        self._open(epoch)
-
-    def _open(self, epoch: int) -> None:
         self._begun = epoch
-        self._order.open(epoch)
+        self._order.open(epoch or BUILDING)
         with self._order.generators.lent():
             iter(self._fetcher)
 
@@ -166,19 +169,26 @@ class Reader:
 
     def _skip_earlier_epochs(self) -> None:
         """A stream may read on where `limit_train_batches` has cut it off, and its own generators may draw on."""
-        epochs, self._earlier, trainer = self._earlier, range(0), self._trainer
-        # That hook may have ended the epochs of an endless stream. Any other's end is less than a step from a mark.
-        may_be_cut = self._fetcher.length is None and is_overridden("on_train_batch_start", trainer.lightning_module)
-        most = 2 * self.bookmark.furthest() if epochs and may_be_cut else math.inf
-        for epoch in epochs:
-            self._begin(epoch)
-            samples = 0
-            with self._order.generators.lent():
-                for index in itertools.count():
-                    if index >= trainer.num_training_batches or samples > most or not (got := next(self._fetcher, ())):
-                        break
-                    samples += self._samples(got[0]) if may_be_cut else 0
-            self._order.epoch_read = epoch
+        epochs, self._earlier = self._earlier, range(0)
+        try:
+            most = 2 * self.bookmark.furthest() if epochs else 0  # an epoch's end is less than a step from a mark
+            all(self._skip(epoch, most) for epoch in epochs)
+        except Exception as error:
+            log.warning("the earlier epochs cannot be read without their hooks, so they are left out: %r", error)
+
+    def _skip(self, epoch: int, most: int) -> bool:
+        """Returns whether it has found the end. A hook or a former limit may have cut an endless epoch short."""
+        self._begin(epoch)
+        samples = 0
+        with self._order.generators.lent():
+            for index in itertools.count():
+                if index >= self._trainer.num_training_batches or not (got := next(self._fetcher, ())):
+                    break
+                samples += self._samples(got[0]) if self._fetcher.length is None else 0
+                if samples > most and not self.done:
+                    return False
+        self._order.epoch_read = epoch
+        return True
 
     def _samples(self, batch: Any) -> int:
         if batch is None:

@@ -15,7 +15,7 @@ from .client import log
 from .errors import Error
 from .peer import Peer
 from .torch import Sampler
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, may_remember, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, may_remember, note_training, trainer_index
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
@@ -166,6 +166,7 @@ class Trainer(transformers.Trainer):
             self._bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
         loader, bookmark = self.callback_handler.train_dataloader, self._bookmark
         start = Place() if not bookmark else bookmark.first if may_remember(loader) else bookmark.place
+        note_training(loader)
         for epoch in itertools.count(start.epoch):
             if hasattr(loader, "set_epoch"):
                 loader.set_epoch(epoch)

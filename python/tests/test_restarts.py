@@ -349,12 +349,19 @@ class Replaying(Resumable):
         self.read = 0
 
 
-@pytest.mark.parametrize("stream", [Shards, SizedShards])
-@pytest.mark.parametrize("loader", [torch.utils.data.DataLoader, Replaying])
-def test_lightning_needs_no_seed_to_keep_a_streams_order(swarm_of, tmp_path, stream, loader):
+@pytest.mark.parametrize(
+    ("loader", "stream", "hook_draws_from"),
+    [
+        *itertools.product([torch.utils.data.DataLoader], [Shards, SizedShards], [0]),
+        (Replaying, SizedShards, 0),
+        (Replaying, Shards, 1),
+        pytest.param(Replaying, Shards, 0, marks=known_bug("a-streams-own-generator-is-rewound")),
+    ],
+)
+def test_lightning_needs_no_seed_to_keep_a_streams_order(swarm_of, tmp_path, loader, stream, hook_draws_from):
     class Drawing(Module):
         def on_train_epoch_start(self):
-            torch.rand(1)
+            torch.rand(int(self.current_epoch >= hook_draws_from))
 
         def on_train_batch_end(self, *_):
             torch.rand(1)
@@ -366,7 +373,9 @@ def test_lightning_needs_no_seed_to_keep_a_streams_order(swarm_of, tmp_path, str
         torch.manual_seed(steps)
         trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET)
         trainer.fit(Drawing(), loader(stream()), ckpt_path=file if file.exists() else None)
-        assert sorted(trainer.model.weight.tolist()) == sorted(first(steps))
+        assert trainer.model.weight.sum() == steps
+        if sorted(trainer.model.weight.tolist()) != sorted(first(steps)):
+            raise Symptom
 
 
 @pytest.mark.parametrize("resumes", [False, True])
@@ -452,14 +461,84 @@ def test_so_does_one_that_a_hook_seeds_for_each_epoch(swarm_of):
     assert uses == first(24)
 
 
+@pytest.mark.parametrize("hook", ["on_train_start", "on_train_epoch_start"])
+def test_a_seed_in_a_hook_reaches_the_first_epoch(swarm_of, hook):
+    seeding = type("Seeding", (Module,), {hook: lambda _: torch.manual_seed(77) and None})
+    uses = fit(swarm_of(None, "ada")[1], 3, seeding(), stream=SizedShards).model.weight
+    assert {*uses.nonzero().flatten().tolist()} == {*torch.randperm(5, generator=torch.manual_seed(77))[:3].tolist()}
+
+
+def test_the_loaders_may_be_built_before_the_callback_is_set_up(swarm_of, tmp_path):
+    class Planner(lightning.Callback):
+        def setup(self, trainer, *_, **__):
+            assert trainer.estimated_stepping_batches
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (4, 7):
+        trainer = lightning.Trainer(max_steps=steps, max_epochs=9, callbacks=[Planner(), Callback(ada)], **QUIET)
+        trainer.fit(Module(), Resumable(Stream()), ckpt_path=file if file.exists() else None)
+        trainer.save_checkpoint(file)
+    assert trainer.model.weight.tolist() == first(7)
+
+
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_a_stream_that_this_process_has_read_is_not_wound_on_again(swarm_of, tmp_path, framework):
+    class Counting(Stream):
+        epochs = 0
+
+        def __iter__(self):
+            yield from ({"x": row} for row in torch.eye(SIZE)[2 * self.epochs :][:2])
+            self.epochs += 1
+
+    (_, ada), stream = swarm_of(None, "ada"), Counting()
+    for steps in (5, 8):
+        if framework == "Trainer":
+            uses = train(ada, tmp_path, steps, stream=lambda: stream)
+        else:
+            uses = fit(ada, steps, stream=lambda: stream).model.weight.tolist()
+    assert uses == first(8)
+
+
+def test_a_restart_gets_past_epochs_that_cannot_be_read_without_their_hooks(swarm_of):
+    class Assigned(Sized):
+        def __iter__(self):
+            yield from ({"x": row} for row in self.rows)
+
+    class Assigning(Module):
+        def on_train_epoch_start(self):
+            self.trainer.train_dataloader.dataset.rows = torch.eye(SIZE)
+
+    _, ada = swarm_of(None, "ada")
+    for steps in (15, 18):
+        assert fit(ada, steps, Assigning(), stream=Assigned).model.weight.tolist() == first(steps)
+
+
+class Circling(Stream):
+    def __iter__(self):
+        for read, sample in enumerate(itertools.cycle(super().__iter__())):
+            assert read < 1000, "it would be read for ever"
+            yield sample
+
+
+def test_and_past_endless_ones_that_an_earlier_limit_has_cut_short(swarm_of, caplog):
+    _, ada = swarm_of(None, "ada")
+    fit(ada, 4, stream=Circling, limit_train_batches=3)
+    assert fit(ada, 6, stream=Circling).model.weight.tolist() == [2, 2, 2] + [0] * 9
+    assert "for ever" not in caplog.text
+
+
+def test_a_loaders_own_generator_keeps_its_workers_order(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    for steps in (30, 36):
+        loader = torch.utils.data.DataLoader(Shards(), num_workers=1, generator=torch.Generator().manual_seed(0))
+        lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET).fit(module := Module(), loader)
+    assert module.weight.tolist() == first(36)
+
+
 def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_of):
     class Cut(Module):
         def on_train_batch_start(self, _, index):
             return -1 if index == 3 else None
-
-    class Circling(Stream):
-        def __iter__(self):
-            return itertools.cycle(super().__iter__())
 
     _, ada = swarm_of(None, "ada")
     fit(ada, 5, Cut(), stream=Circling)

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.utils.weak import WeakIdKeyDictionary
 
 from ..errors import Error
 from ..peer import SOCKET, Peer
@@ -20,15 +21,24 @@ from .wrapper import Wrapper
 FILE = "streams.sqlite"
 # Under this key a framework's checkpoint has a copy of the place, for a peer whose folder has none.
 IN_CHECKPOINTS = "swarmweave_stream"
+# The streams that this process has trained on, which still have what their earlier epochs left.
+_trained_on = WeakIdKeyDictionary()
 
 
 def trainer_index() -> int:
     return int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
 
 
-def may_remember(loader: object) -> bool:
+def may_remember(loader: Any) -> bool:
     """Whether an order may depend on earlier epochs, which a restart must then read. New workers have a fresh copy."""
-    return bool(getattr(loader, "persistent_workers", False) or not getattr(loader, "num_workers", 0))
+    if getattr(loader, "persistent_workers", False):
+        return True
+    is_reused = not getattr(loader, "num_workers", 0) or getattr(loader, "generator", None) is not None
+    return is_reused and getattr(loader, "dataset", loader) not in _trained_on
+
+
+def note_training(loader: Any) -> None:
+    _trained_on[getattr(loader, "dataset", loader)] = True
 
 
 def _folder(peer: Peer) -> Path:
@@ -54,7 +64,7 @@ class Order:
 
     def open(self, epoch: int) -> None:
         """Sets the global generators as they were when that epoch was first opened, since they may decide its order."""
-        if epoch not in (0, self.epoch_read + 1):  # the script's seed would give it an earlier epoch's numbers
+        if epoch > self.epoch_read + 1:  # the script's seed would give it an earlier epoch's numbers
             branch(epoch)
         now = [torch.get_rng_state(), random.getstate(), np.random.get_state(legacy=False)]
         key, text = (self._stream, epoch), json.dumps(now, default=lambda array: array.tolist())
