@@ -63,3 +63,23 @@ func TestAJoinerWithUnlearntDataLowersNoScale(t *testing.T) {
 		t.Errorf("the scale is %v", got)
 	}
 }
+
+func TestItTakesTwoToMakeAnAbsurdScaleUsual(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps admission.Stage
+		want  *pb.Scale
+	}{
+		"a lone norm":   {withNorms(1e8), &pb.Scale{Weight: 1, Norm: 1}},
+		"a lone weight": {withWeights(1e8, 0), &pb.Scale{Weight: 1, Norm: 1}},
+		"a lone rise":   {withNorms(900), &pb.Scale{Weight: 1, Norm: 900}},
+		"two norms":     {withNorms(1e8, 1e8), &pb.Scale{Weight: 1, Norm: 1e8}},
+	} {
+		s := after(withNorms(1, 1, 1), c.steps)
+		for range 40 {
+			s = after(s, c.steps)
+		}
+		if got := s.Last.Scale; got.Weight != c.want.Weight || got.Norm != c.want.Norm {
+			t.Errorf("%s leaves the scale %v", name, got)
+		}
+	}
+}

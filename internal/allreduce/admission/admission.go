@@ -39,13 +39,14 @@ func (s Seat) isMember() bool { return s.Drop == nil }
 
 // Scale is for the receipt of a step that commits. An abort passes the last receipt's on.
 func (s Stage) Scale() *pb.Scale {
-	members := Stage{Seats: slices.DeleteFunc(slices.Clone(s.Seats), func(seat Seat) bool { return !seat.isMember() })}
+	members := Stage{Seats: slices.DeleteFunc(slices.Clone(s.Seats), func(seat Seat) bool { return !seat.isMember() || seat.Weight == 0 })}
 	weight, norm := members.medians()
 	last := s.Last.GetScale()
 	if s.hasAbsurdFounder(members) {
 		last = nil
 	}
-	return &pb.Scale{Weight: raise(last.GetWeight(), weight), Norm: raise(last.GetNorm(), norm)}
+	isAlone := len(members.Seats) == 1
+	return &pb.Scale{Weight: raise(last.GetWeight(), weight, weightFactor, isAlone), Norm: raise(last.GetNorm(), norm, normFactor, isAlone)}
 }
 
 // hasAbsurdFounder reports whether one or two have set the scale without a majority, and the first majority finds one of them absurd.
@@ -60,9 +61,13 @@ func (s Stage) hasAbsurdFounder(members Stage) bool {
 }
 
 // raise follows a peak, but at most doubles it, so that one wild step cannot blunt the rules for good.
-func raise(peak, value float64) float64 {
-	if peak == 0 {
+// Nor can many, of a member that would be absurd if it were not alone.
+func raise(peak, value, factor float64, isAlone bool) float64 {
+	switch {
+	case peak == 0:
 		return value
+	case isAlone && value > factor*peak:
+		return peak
 	}
 	return max(peak, min(value, 2*peak))
 }
