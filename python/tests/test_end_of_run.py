@@ -13,7 +13,7 @@ import torch
 import swarmweave
 from swarmweave import daemon
 from swarmweave.local_swarm import OVERVIEW
-from swarmweave.torch import Optimizer
+from swarmweave.torch import Optimizer, Part
 
 # The README's loop, which closes nothing.
 TRAINER = """
@@ -95,6 +95,24 @@ def test_a_lone_script_that_changes_its_model_afterwards_computes_its_last_step_
     assert "computed it twice" in said
     assert {name: exported[name] for name in trained} == trained
     assert max(exported["1.running_var"]) < 1
+
+
+@pytest.mark.parametrize("trouble", ["inference mode", "no memory"])
+def test_one_that_cannot_replay_keeps_its_model_and_closes(swarm_of, monkeypatch, trouble):
+    def exhausted(*_, **__):
+        raise torch.OutOfMemoryError
+
+    _, ada = swarm_of(None, "ada")
+    with swarmweave.Peer.attach(ada.dir) as peer:
+        model = torch.nn.BatchNorm1d(2)
+        optimizer = Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
+        while optimizer.steps < 5:
+            optimizer.step(lambda: model(torch.randn(3, 2)).relu().mean().backward())
+        with torch.inference_mode(trouble == "inference mode"):
+            changed = listed(model.half().state_dict())
+        if trouble == "no memory":
+            monkeypatch.setattr(Part, "update", exhausted)
+    assert (listed(model.state_dict()), model.weight.dtype) == (changed, torch.float16)
 
 
 @pytest.fixture

@@ -218,13 +218,9 @@ class Replica:
     def _can_replay(self) -> bool:
         """A load mends any values, types and settings, as after `half` or a load of the best weights."""
         assert self._settled
-        shapes = {name: weight.shape for name, weight in self.part.weights().items()}
-        is_as_built = shapes == self._shapes and recipe.dials(self.part).trained == self._settled.trained
-        return (
-            is_as_built
-            and self.part.hooks() == self._hooks
-            and not any(w.is_meta for w in self.part.weights().values())
-        )
+        writable = {name: w.shape for name, w in self.part.weights().items() if not (w.is_meta or w.is_inference())}
+        is_as_built = writable == self._shapes and recipe.dials(self.part).trained == self._settled.trained
+        return is_as_built and self.part.hooks() == self._hooks
 
     def _is_untouched(self) -> bool:
         if recipe.dials(self.part) != self._settled or second.types_of(self.part) != self._types:

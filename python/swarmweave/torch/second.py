@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 import torch
 
+from ..errors import Error
 from .part import Part
 
 
@@ -33,6 +34,8 @@ def undone(part: Part, types: dict[str, torch.dtype]) -> Iterator[None]:
         try:
             _convert(part, types)
             yield
+        except RuntimeError as error:  # the script may have filled the memory meanwhile
+            raise Error(f"the replay has failed: {error}") from error
         finally:
             _convert(part, own_types)
             part.load(file.name)
