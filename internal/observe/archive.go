@@ -89,6 +89,11 @@ func (r *Record) awaitedTrust(shown *pb.ArchiveGlance_Archive) (step uint64) {
 	return step
 }
 
+// hasWithdrawn reports whether a disagreement has cost the ledger the checkpoint of an archive's step.
+func (r *Record) hasWithdrawn(step uint64) bool {
+	return slices.ContainsFunc(r.glance.Archive.Stages, func(g *pb.ArchiveGlance_Stage) bool { return g.NewestStep < step && len(g.Disagreeing) > 0 })
+}
+
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
 	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep, ExportedUpTo: shown.ExportedUpTo}
@@ -113,7 +118,7 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	}
 	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
-	} else if r.awaitedTrust(shown) > 0 {
+	} else if r.awaitedTrust(shown) > 0 || r.hasWithdrawn(shown.GetExportStep()) {
 		a.Text += " An export needs your word."
 	} else if a.ExportStep != nil && a.ExportedUpTo > *a.ExportStep {
 		a.Text += fmt.Sprintf(" An export would be of step %d, which is also the state after step %d.", *a.ExportStep, a.ExportedUpTo)

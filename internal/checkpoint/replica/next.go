@@ -245,7 +245,9 @@ func (r *Replica) Loaded(leg Leg) {
 	if !isLive {
 		reached = 0
 	}
-	reached = max(reached, j.resumeAt)
+	if reached = max(reached, j.resumeAt); leg.why == wrong {
+		reached = r.lastComputed() // or a new trainer would go on from its own checkpoint of the state in doubt
+	}
 	before := r.lineage
 	r.lineage = lineage{
 		number: before.number + 1, soundFrom: before.soundFrom,

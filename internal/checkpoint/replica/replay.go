@@ -183,16 +183,22 @@ func (r *Replica) fromRoot(e errand) []way {
 	return []way{{start: saved, step: root.Step, source: &pb.Source{Snapshot: root.Snapshot}}}
 }
 
-// prepare fetches all that an errand needs, up to the last state that it replaces, and then returns its first leg.
-// If that is not to be had, the trainer keeps what it has.
-func (r *Replica) prepare(now time.Time, e errand) Leg {
-	d, upTo := &r.duty, r.journey.resumeAt
+// lastComputed is the furthest step to which this replica has come, with this trainer or an earlier one.
+func (r *Replica) lastComputed() uint64 {
+	upTo := r.journey.resumeAt
 	if step, isLive := r.live(); isLive {
 		upTo = max(upTo, step)
 	}
 	for _, item := range r.shelf.Saves() {
 		upTo = max(upTo, item.Step)
 	}
+	return upTo
+}
+
+// prepare fetches all that an errand needs, up to the last state that it replaces, and then returns its first leg.
+// If that is not to be had, the trainer keeps what it has.
+func (r *Replica) prepare(now time.Time, e errand) Leg {
+	d, upTo := &r.duty, r.lastComputed()
 	if r.goalOrigin().FirstWeightsReply == nil {
 		return Leg{}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -87,7 +88,7 @@ func TestAnArchivesFirstStateWaitsForNoDeposit(t *testing.T) {
 
 func TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "seeds-with-states-fail", "the archive offers an export of step 0")
+	testkit.KnownBug(t, "rotten-first-weights-leave-one-machines-word", "the archive offers an export of step 0")
 	if v := Run(801016760, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
@@ -98,5 +99,28 @@ func TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep(t *testing.T) {
 	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 4, not 6")
 	if v := Run(801018416, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
 		t.Error(v)
+	}
+}
+
+func TestOtherSeedsWithStates(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		seed    uint64
+		story   Story
+		symptom string
+	}{
+		{950002952, States.WithTarget(), "no 2 rounds in a row have answered every peer"},
+		{950005525, States.WithGuard(), "the archive's copy is long gone"},
+		{960000652, States, "after a trainer asked for microbatches"},
+		{960002379, States.AsHeavy(), "is undecided after"},
+		{960001089, Custody, "must not own"},
+		{960005518, Custody.WithTarget(), "archive removes a file of step 3"},
+	} {
+		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
+			testkit.KnownBug(t, "seeds-with-states-fail", c.symptom)
+			if v := Run(c.seed, nil, c.story).Violation; v != nil {
+				t.Error(v)
+			}
+		})
 	}
 }

@@ -275,3 +275,24 @@ func TestALoneMembersModelIsNotExportedOnceANewcomerHasComputedAnother(t *testin
 		return err != nil && strings.Contains(string(printed), "the ledger no longer names it")
 	})
 }
+
+func TestALoneMembersNextTrainerComputesAWithdrawnCheckpointAgain(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.startArchive("0")
+	ada := s.enlist("ada", 1)
+	s.archiveSteps(2, ada)
+	eve := s.enlist("eve", 3)
+	eve.drift = 1
+	s.follow(eve)
+	testkit.Check(t, eve.save(s.ctx))
+	s.awaitStatus("weights of ada are in doubt")
+	s.awaitStatus("An export needs your word")
+	s.say("revoke", "--dir=run", "eve")
+	ada.forget()
+	ada.loaded = nil
+	if s.follow(ada); slices.Contains(ada.loaded, s.step) {
+		t.Fatalf("the trainer is given the states %v, of which the last is the one in doubt", ada.loaded)
+	}
+	s.archiveSteps(0, ada)
+	s.wantExport(2)
+}
