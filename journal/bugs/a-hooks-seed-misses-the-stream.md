@@ -9,7 +9,8 @@
 **Cause.** The stream kept the generators as its first fetch had left them, and a hook's seed passed for the model's draws. In the second case `Opener` had never seen the loaders built.
 
 **Fix.** The first epoch has two sets of numbers: those of the building, and those after its hooks. Neither needs the other to exist.
+A restored loader that has drawn more in its building than the first one did has wound itself forward, and is not set back. To judge that by its having no length was wrong for torchdata's.
 
 **Tests.** `test_a_seed_in_a_hook_reaches_the_first_epoch`, `test_the_loaders_may_be_built_before_the_callback_is_set_up`.
 
-**Cost.** [A restored loader can differ in the first epoch](a-streams-own-generator-is-rewound.md).
+**Cost.** [A restored loader can still miss such a seed](a-streams-own-generator-is-rewound.md).

@@ -19,7 +19,9 @@ from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Order, Place, may_remember
 from .torch.wrapper import Wrapper
 
 STATES = "combined_loader"  # Lightning's key for those of the loaders
-BUILDING = -1  # stands for an epoch: the first one's reading before its hooks, which may set a seed
+# These stand for epochs: the first one's reading before its hooks, which may set a seed, and the end of that.
+BUILDING, BUILT = -1, -2
+SPARE_SAMPLES = 10_000  # for an epoch that is shorter than a step, and so may have no mark
 
 
 def streams_of(trainer: lightning.Trainer) -> list[Any]:
@@ -48,6 +50,7 @@ class Opener:
         self._loop: Any = trainer.fit_loop
         self._reading = contextlib.ExitStack()
         self.restored: dict[str, Any] = {}  # the state of the fit's loop in any checkpoint
+        self.has_wound = False  # a restored loader has drawn its way to its place in the first epoch
         self._loop.setup_data, self._loop._load_combined_loader_states = self._build, self._open
 
     def close(self) -> None:
@@ -77,10 +80,15 @@ class Opener:
             type(loop)._load_combined_loader_states(loop)
             return
         states, loop._combined_loader_states_to_load = loop._combined_loader_states_to_load, []
-        self.order.open((self.left_at().epoch if states else 0) or BUILDING)
+        self.order.open(epoch := (self.left_at().epoch if states else 0) or BUILDING)
         self._reading.enter_context(self.order.generators.lent())
+        if epoch == BUILDING:
+            self._reading.callback(self._note_winding, is_restored=bool(states))
         if states:  # Lightning would leave them out between epochs
             loop._combined_loader._load_state_dicts(states)
+
+    def _note_winding(self, *, is_restored: bool) -> None:
+        self.has_wound = not self.order.is_as_at_first(BUILT) and is_restored
 
 
 class Reader:
@@ -95,6 +103,7 @@ class Reader:
             raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
         restored, left_at, progress = opener.restored, opener.left_at(), self._loop.epoch_loop.batch_progress
         self.bookmark, self._order = Bookmark(opener.peer, opener.dataset, optimizer, left_at), opener.order
+        self._has_wound = opener.has_wound
         # Loaders that were given their states go on from the checkpoint. Others can only begin an epoch.
         self._are_stateful = all(isinstance(each, _Stateful) for each in streams_of(trainer))
         self._is_restored = STATES in restored and self._are_stateful
@@ -150,7 +159,7 @@ class Reader:
     def _begin(self, epoch: int) -> None:
         if epoch != self._begun:
             self._open(epoch)
-        if not epoch and not (self._is_restored and self._fetcher.batches):  # or it has drawn its way there
+        if not epoch and not (self._is_restored and self._has_wound):
             self._order.open(0)
 
     def _open(self, epoch: int) -> None:
@@ -171,7 +180,7 @@ class Reader:
         """A stream may read on where `limit_train_batches` has cut it off, and its own generators may draw on."""
         epochs, self._earlier = self._earlier, range(0)
         try:
-            most = 2 * self.bookmark.furthest() if epochs else 0  # an epoch's end is less than a step from a mark
+            most = 2 * self.bookmark.furthest() + SPARE_SAMPLES if epochs else 0  # an end is near a mark
             all(self._skip(epoch, most) for epoch in epochs)
         except Exception as error:
             log.warning("the earlier epochs cannot be read without their hooks, so they are left out: %r", error)

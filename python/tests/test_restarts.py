@@ -349,12 +349,27 @@ class Replaying(Resumable):
         self.read = 0
 
 
+class Winding(Replaying):
+    """Does so as its iterator is made, as torchdata's does."""
+
+    def __iter__(self):
+        self.read, batches = vars(self).pop("start", 0), torch.utils.data.DataLoader.__iter__(self)
+        list(itertools.islice(batches, self.read))
+        return self.counted(batches)
+
+    def counted(self, batches):
+        for batch in batches:
+            self.read += 1
+            yield batch
+
+
 @pytest.mark.parametrize(
     ("loader", "stream", "hook_draws_from"),
     [
         *itertools.product([torch.utils.data.DataLoader], [Shards, SizedShards], [0]),
         (Replaying, SizedShards, 0),
         (Replaying, Shards, 1),
+        (Winding, SizedShards, 1),
         pytest.param(Replaying, Shards, 0, marks=known_bug("a-streams-own-generator-is-rewound")),
     ],
 )
@@ -449,6 +464,25 @@ def test_and_one_that_is_reloaded_or_restored(swarm_of, tmp_path, loader, reload
         raise Symptom
 
 
+def test_also_where_an_epoch_is_one_step(swarm_of):
+    class Noting(Module):
+        def training_step(self, batch):
+            seen.append(int(batch["x"].argmax()))
+            return super().training_step(batch)
+
+    class Drawing(Stream):
+        def __init__(self):
+            self.rows = itertools.cycle(super().__iter__())
+
+        def __iter__(self):
+            return itertools.islice(self.rows, 3)
+
+    (_, ada), seen = swarm_of(None, "ada"), []
+    for steps in (2, 4):
+        fit(ada, steps, Noting(), stream=Drawing, accumulate_grad_batches=3)
+    assert seen == list(range(SIZE))
+
+
 def test_so_does_one_that_a_hook_seeds_for_each_epoch(swarm_of):
     class Seeding(Module):
         def on_train_epoch_start(self):
@@ -516,7 +550,7 @@ def test_a_restart_gets_past_epochs_that_cannot_be_read_without_their_hooks(swar
 class Circling(Stream):
     def __iter__(self):
         for read, sample in enumerate(itertools.cycle(super().__iter__())):
-            assert read < 1000, "it would be read for ever"
+            assert read < 20_000, "it would be read for ever"
             yield sample
 
 

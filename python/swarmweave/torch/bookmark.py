@@ -47,6 +47,11 @@ def _folder(peer: Peer) -> Path:
     return peer.dir.parent if is_first else peer.dir
 
 
+def _drawn() -> str:
+    now = [torch.get_rng_state(), random.getstate(), np.random.get_state(legacy=False)]
+    return json.dumps(now, default=lambda array: array.tolist())
+
+
 class Place(NamedTuple):
     epoch: int = 0
     samples: int = 0  # that have been read in it
@@ -66,16 +71,21 @@ class Order:
         """Sets the global generators as they were when that epoch was first opened, since they may decide its order."""
         if epoch > self.epoch_read + 1:  # the script's seed would give it an earlier epoch's numbers
             branch(epoch)
-        now = [torch.get_rng_state(), random.getstate(), np.random.get_state(legacy=False)]
-        key, text = (self._stream, epoch), json.dumps(now, default=lambda array: array.tolist())
-        with self._marks() as marks:
-            marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, text))
-            [text] = marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()
-        torchs, (version, words, spare), numpys = json.loads(text)
+        torchs, (version, words, spare), numpys = json.loads(self._first(epoch, _drawn()))
         torch.set_rng_state(torch.tensor(torchs, dtype=torch.uint8, device="cpu"))
         random.setstate((version, tuple(words), spare))
         np.random.set_state(numpys)
         self.generators = Generators()
+
+    def is_as_at_first(self, moment: int) -> bool:
+        """Whether the global generators are as they were when this was first asked of that moment."""
+        return self._first(moment, now := _drawn()) == now
+
+    def _first(self, epoch: int, now: str) -> str:
+        key = self._stream, epoch
+        with self._marks() as marks:
+            marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, now))
+            return str(marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()[0])
 
     def read(self, epoch: int, loader: Iterable[Any]) -> Iterator[Any]:
         """Gives an epoch's batches, in the order that they first had."""
