@@ -2,19 +2,24 @@
 
 **Open.** PROMISE
 
-**How it shows.** About one fresh seed in 350 fails: [28 of 9,610](../380-evidence-at-a-runs-end.md), of which 24 only lose time or a step. These are about checkpoints:
+**How it shows.** About one fresh seed in 500 fails: [41 of 21,600](../450-seeds-that-looked-like-losses.md), which also sorts them. None of those loses a committed step, or settles a wrong state. These kinds have no file of their own:
 
 | Seed | How it shows | Cause |
 | --- | --- | --- |
 | `states` 706004606, `states --heavy` 700004893 | The archive objects, the volunteers are killed, and the last step has no checkpoint. | It slipped before its last restart, and cannot replay from before that. |
-| `states --heavy` 704000323 | Two differ, and wait for the organiser. | Neither can replay. |
+| `states --heavy --target` 970004130 | One slip of the archive pauses the run. | Its tie follows one of the volunteers alone, and seems to be counted as its second. Not traced further. |
 | `states` 711000068 | Ties, and no checkpoint for 49 steps, beside a forger (K73). | Each tie has the team replay and drop its saves. Not traced further. |
 | `states --target` 706006308 | No rollback comes in 90 s (K73). | A result is lost, and a forger claims its step. Not traced further. |
+| `states --target` 950002952 | Every step of a pipeline aborts. | No microbatch counts, beside a forger that is refused in each step. Not traced further. |
 | `states --heavy --target` 706005454, `lies --heavy --target` 706006714 | A stage stands still, or aborts every step (K72). | Not traced. |
-| `states` 610008283, `states --editions` 710001413 | Two keys write a checkpoint beside an archive. | In the first, it is still in doubt from the storm. |
-| `custody --heavy` 714002650 | A leaver is let go with the only way to a step. | It had just restarted, and reported no file. A real peer first waits until it has read them, which the simulated one does not. |
-| `states --heavy` 714001481 | A step of three members commits with one copy, just after all lose power. | Not traced. |
-| `states --heavy --target` 714003154 | One key is believed alone, beside a member that was moved. | That one was moved before it had saved the step. |
-| `states --heavy` 610022117 | An old file stays. | It is still listed: the judge takes a large state's interval for a small one's. |
+| `states --guard` 950005525 | A step of two members commits 4 s after the archive has died. Its copy is on the archive's disk. | The leader was paused for 6 s, and seems to take a report that had waited for a new one. |
+| `states` 960000652, `disks --heavy` 970002601 | A pipeline's microbatches go on past their limit of 30 s. | Not traced. |
+| `states --heavy` 960002379 | A round is undecided after 24 s, with a hard end of 20 s. | Not traced. |
+| `custody` 960001089 | A peer that has left is given a slice as an attendant. | Not traced. |
+| `custody --target` 960005518 | The archive is said to delete its only file of a step. | It drops a second file of that state, and keeps the first. The judge does not count the one that an old disk has brought back. |
 
-**Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep` and `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` are expected to fail.
+These failed earlier, and now pass with no fix that is known to be theirs, so their causes may remain: `states --heavy` 704000323 (two differ, and neither can replay), 714001481 (a step commits with one copy after all lose power)
+and 610022117 (the judge takes a large state's interval for a small one's); `states --heavy --target` 714003154 (one key is believed beside a member that was moved before it had saved);
+`states` 610008283 (two keys write a checkpoint beside an archive). `states --editions` 710001413, of that last kind, was not run again.
+
+**Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep`, `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` and each case of `TestOtherSeedsWithStates` are expected to fail.

@@ -15,4 +15,7 @@ No peer can apply a result, and no later step has a sketch, so all that the peer
 
 Of a large state only three save the last step, so two mishaps among five trainers do it too (`states --heavy --target` 801018416).
 
-**Tests.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` and `TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep` are expected to fail.
+**A case that has a fix left.** Of four saves two are alike, but a leaver's is tried only twice, and each may meet a wrong one both times (`states` 970000149).
+To pair like digests first would let two keys in league have themselves drawn. To try every pair once was not built.
+
+**Tests.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep`, `TestTwoLikeSavesOfFourLeaveTheLastStep` and `TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep` are expected to fail.

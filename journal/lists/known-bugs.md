@@ -132,6 +132,7 @@ The proofs and later finds that are not fixed.
 | [A trainer that checks no `result_sum` can read a damaged result](../bugs/an-unchecked-result-can-be-damaged.md) | `test_a_trainer_that_checks_no_sum_reads_no_damaged_result` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered` |
+| [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
 | [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` |

@@ -109,11 +109,16 @@ func (s *Shelf) isAppointed(item *Item) bool {
 	return item.Save != nil && s.isOfStage(item) && item.Step == s.advice.GetAppointment().GetStep()
 }
 
-// label notes what the advice says of each state.
+// label notes what the advice says of each state. First weights that have given way begin no span any more.
 func (s *Shelf) label() {
 	for _, named := range s.named() {
-		if item := s.find(named.GetSource().GetSnapshot()); item != nil {
-			item.Named = named
+		file := named.GetSource().GetSnapshot()
+		for _, item := range s.states {
+			if checkpoint.Same(item.Snapshot, file) {
+				item.Named = named
+			} else if file != nil && item.Step == 0 && placeOf(item.Snapshot) == placeOf(file) {
+				item.Named = nil
+			}
 		}
 	}
 	for _, item := range s.states {

@@ -102,6 +102,14 @@ func TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep(t *testing.T) {
 	}
 }
 
+func TestTwoLikeSavesOfFourLeaveTheLastStep(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 3, not 4")
+	if v := Run(970000149, nil, States).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestOtherSeedsWithStates(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -111,6 +119,7 @@ func TestOtherSeedsWithStates(t *testing.T) {
 	}{
 		{950002952, States.WithTarget(), "no 2 rounds in a row have answered every peer"},
 		{950005525, States.WithGuard(), "the archive's copy is long gone"},
+		{970004130, States.WithTarget().AsHeavy(), "though no volunteer has erred"},
 		{960000652, States, "after a trainer asked for microbatches"},
 		{960002379, States.AsHeavy(), "is undecided after"},
 		{960001089, Custody, "must not own"},
@@ -122,5 +131,14 @@ func TestOtherSeedsWithStates(t *testing.T) {
 				t.Error(v)
 			}
 		})
+	}
+}
+
+func TestFirstWeightsThatHaveGivenWayHideNoStall(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[uint64]Story{950000243: States, 960009173: States.WithGuard()} {
+		if v := Run(seed, nil, story).Violation; v != nil {
+			t.Error(v)
+		}
 	}
 }
