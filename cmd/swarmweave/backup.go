@@ -197,15 +197,18 @@ func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]u
 		if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
 			return err
 		}
-		archive := overview.Archive
+		var serving []*observe.Archive
+		if best := overview.Archive; best != nil {
+			serving = slices.DeleteFunc(append(best.Others, best), func(a *observe.Archive) bool { return !a.Running || !a.Whole })
+		}
 		isLate := time.Since(began).Seconds() > max(askPatience.Seconds(), overview.DeadlineS)
-		switch c.hasState = c.hasState || archive != nil; {
+		switch c.hasState = c.hasState || overview.Archive != nil; {
 		case !overview.InTouch && !isLate:
 		case !overview.InTouch:
 			return errors.New("no coordinator conducts")
-		case archive == nil || !archive.Running || !archive.Whole:
+		case len(serving) == 0:
 			return errors.New("none answers that has a copy of every stage")
-		case hasWays(archive, wanted):
+		case slices.ContainsFunc(serving, func(a *observe.Archive) bool { return hasWays(a, wanted) }):
 			return nil
 		case isLate:
 			return errors.New("the archive is still behind, or has had to skip it")

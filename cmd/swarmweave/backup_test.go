@@ -208,3 +208,21 @@ func TestABackupWhoseLastWriteIsNeverAnsweredSaysToKeepBoth(t *testing.T) {
 	}
 	testkit.Must(ledger.CheckBackup(backup.File))
 }
+
+func TestAnyArchiveThatHasItsWeightsWillDoForABackup(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "any-")) // t.TempDir may be too long for a socket
+	defer os.RemoveAll(dir)
+	testkit.Check(t, ledger.Init(dir, testkit.CoordinatorAddress(t), &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	spans := map[uint32][][2]uint64{0: {{40, 50}}}
+	var isUp atomic.Bool
+	playCoordinator(t, dir, func(*http.Request) any {
+		others := []*observe.Archive{{Running: isUp.Load(), Whole: true, Spans: spans}}
+		return observe.Overview{InTouch: true, Archive: &observe.Archive{Whole: true, Spans: spans, Others: others}}
+	})
+	for _, up := range []bool{false, true} {
+		isUp.Store(up)
+		if err := (&backupCommand{Dir: dir}).awaitArchive(t.Context(), map[uint32][2]uint64{0: {40, 42}}); (err == nil) != up {
+			t.Errorf("with the second archive up (%v), it gives %v", up, err)
+		}
+	}
+}
