@@ -49,17 +49,18 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return Health{Stalled, []string{"No conductor answers this coordinator. " +
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
+	var archives []string // no step suffers for it, so the verdict stands
+	if o.Archive != nil && o.Archive.Warning != "" {
+		archives = []string{o.Archive.Warning}
+	}
 	if halt := r.halt(now, o.Step); halt != nil {
-		halt.Concerns = slices.Concat(r.objections(), halt.Concerns, r.losses(), r.checkpointStrains(), r.archiveStrains())
+		halt.Concerns = slices.Concat(r.objections(), halt.Concerns, r.losses(), r.checkpointStrains(), r.archiveStrains(), archives)
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
 	accusations, remarks := r.accusations(o.Suspects)
 	strains := slices.Concat(r.objections(), r.setbacks(), accusations, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
-	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks)...)}
-	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
-		health.Concerns = append(health.Concerns, o.Archive.Warning)
-	}
+	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks, archives)...)}
 	switch {
 	case len(stalls) > 0:
 		health.Verdict = Stalled
