@@ -67,6 +67,9 @@ func with(kept *pb.Dealt, dataset *pb.Dataset) ([]*pb.Dataset, error) {
 		if len(known) > 0 && description != "" {
 			added.Others = kept.End
 		}
+		if len(known) == 0 && kept.GetEnd() > 0 && added.Name != "" { // those were the unnamed one's, which must not begin again
+			known = append(known, &pb.Dataset{})
+		}
 		known = append(known, added)
 	case description != "":
 		return nil, fmt.Errorf("%w, which has %d names already, and can have no more", ErrOtherDataset, mostDatasets)
