@@ -23,6 +23,16 @@ func (r Rollbacks) Undid(step uint64) bool {
 	return slices.ContainsFunc(r, func(b *pb.Rollback) bool { return b.ToStep < step && step < b.AtStep })
 }
 
+// Kept is the last step up to one that was not given up.
+func (r Rollbacks) Kept(step uint64) uint64 {
+	for _, b := range r {
+		if step < b.AtStep {
+			step = min(step, b.ToStep)
+		}
+	}
+	return step
+}
+
 // Next returns the step whose receipt is applied to the state after this one.
 func (r Rollbacks) Next(step uint64) uint64 {
 	if i := slices.IndexFunc(r, func(b *pb.Rollback) bool { return b.ToStep == step }); i >= 0 {

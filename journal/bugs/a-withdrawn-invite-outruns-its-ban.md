@@ -13,4 +13,4 @@ That is a timer, as nothing shows that no peer knows more. [Peers that come late
 
 **Test.** `TestAWithdrawnInviteDoesNotOutrunThePeersThatKnowOfIt`.
 
-**Cost.** After a restore, newcomers wait 5 s longer, or up to 15 s while some old peers are away. They try again by themselves.
+**Cost.** After a restore, newcomers wait 5 s longer, and up to 25 s in all while some old peers are away. They try again by themselves, but `doctor` may give up, and says to try again.

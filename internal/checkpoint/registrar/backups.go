@@ -14,12 +14,7 @@ func (s *stage) copyable(backup *pb.Span, inheritedStep uint64) *pb.Span {
 		return nil
 	}
 	way := pb.ShallowCopy(backup)
-	for _, back := range s.rollbacks() {
-		if backup.ToStep < back.AtStep {
-			way.ToStep = min(way.ToStep, back.ToStep)
-		}
-	}
-	if way.ToStep < way.FromStep {
+	if way.ToStep = s.rollbacks().Kept(way.ToStep); way.ToStep < way.FromStep {
 		return nil
 	}
 	return way

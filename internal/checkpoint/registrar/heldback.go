@@ -42,7 +42,7 @@ func (s *stage) holdBack() {
 	from := s.floor
 	for _, a := range s.audits {
 		for _, step := range []uint64{a.savedStep, a.liveStep} {
-			if s.rollbacks().Results(step, s.decided()) <= min(mostHeldBackSteps, mostHeldBackBytes/s.resultBytes()) {
+			if step = s.rollbacks().Kept(step); s.rollbacks().Results(step, s.decided()) <= min(mostHeldBackSteps, mostHeldBackBytes/s.resultBytes()) {
 				from = min(from, step)
 			}
 		}

@@ -97,6 +97,15 @@ func TestResultsAreHeldBackFromWhatAnArchiveHasSavedAndNotFromWhatItsScriptRemem
 	}
 }
 
+func TestNoResultsAreHeldBackFromAStepThatWasGivenUp(t *testing.T) {
+	s, _ := awayArchive(t) // which has come to step 16
+	s.decide(func(r *pb.Receipt) { r.Aborted, r.Rollbacks = "so", []*pb.Rollback{{ToStep: 0, AtStep: r.Step}} })
+	s.train(60)
+	if held := s.advice(s.peers[0]).HeldBack; held == nil || held.FromStep != 0 {
+		t.Errorf("it is to fetch %v", held)
+	}
+}
+
 func TestResultsAreHeldBackForEachOfTwoArchives(t *testing.T) {
 	s, _ := awayArchive(t)
 	s.archive(true)

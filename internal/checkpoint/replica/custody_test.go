@@ -77,6 +77,18 @@ func TestACustodianFetchesTheResultsThatAreHeldBack(t *testing.T) {
 	}
 }
 
+func TestNoResultIsFetchedThatWasGivenUp(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(34)
+	r.name(16)
+	r.name(32)
+	r.advice.Rollbacks = []*pb.Rollback{{ToStep: 2, AtStep: 12}}
+	r.advice.Custodian, r.advice.SafeStep, r.advice.HeldBack = true, 4, &pb.Span{FromStep: 4, ToStep: 16}
+	if r.wait(5 * time.Second); r.disk.resultsAside > 0 {
+		t.Errorf("it has fetched %d files, only to set them aside", r.disk.resultsAside)
+	}
+}
+
 func TestAResultWhoseSyncHasFailedCountsOnlyOnceItIsWrittenAnew(t *testing.T) {
 	r := newRig(t, false)
 	r.commit(1)

@@ -44,6 +44,7 @@ func (f *file) Remove() {}
 
 // A disk is a shelf with its member, and their host.
 type disk struct {
+	resultsAside int
 	member.Storage
 	*shelf.Shelf
 	member                *member.Member
@@ -76,7 +77,9 @@ func (*disk) CanReach(uint64) bool                                           { r
 func (d *disk) Keeps(i *shelf.Item) bool                                     { return !i.IsResult() && slices.Contains(d.kept, i.Step) }
 
 func (d *disk) SetUndoneAside(i *shelf.Item) {
-	if !i.IsResult() {
+	if i.IsResult() {
+		d.resultsAside++
+	} else {
 		d.aside = append(d.aside, i.Step)
 	}
 }

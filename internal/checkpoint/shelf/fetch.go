@@ -173,7 +173,7 @@ func (s *Shelf) FetchResults(now time.Time, from, to uint64) (reached uint64, er
 	window := max(chunksAtOnce, int(aheadS*s.member.Inflow()))
 	for step, room := reached, window; step < to && room > 0; {
 		r := s.receiptAfter(now, step)
-		if r == nil {
+		if r == nil || s.Rollbacks().Undid(r.Step) { // each copy of that would be set aside, and fetched again
 			break
 		}
 		if !s.passes(r) {

@@ -40,7 +40,7 @@ func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64,
 	defer cancel()
 	credentials, err := peer.Enrol(call, config)
 	if err == nil && credentials == nil {
-		err = errors.New("the coordinators answer, but enrol nobody: most of them may be down")
+		err = errors.New("the coordinators answer, but enrol nobody: most of them may be down, or the run has just been restored. Try again in a minute")
 	}
 	if err != nil {
 		return refused(err)
