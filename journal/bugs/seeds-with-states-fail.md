@@ -2,7 +2,7 @@
 
 **Open.** PROMISE
 
-**How it shows.** About one fresh seed in 500 fails: [41 of 21,600](../450-seeds-that-looked-like-losses.md), which also sorts them. None of those loses a committed step, or settles a wrong state. These kinds have no file of their own:
+**How it shows.** About one fresh seed in 500 fails: [50 of 25,200](../450-seeds-that-looked-like-losses.md), which also sorts them. In none does the judge find a committed step gone, but for one error of its own, or a wrong state settled. These kinds have no file of their own:
 
 | Seed | How it shows | Cause |
 | --- | --- | --- |
@@ -12,10 +12,11 @@
 | `states --target` 706006308 | No rollback comes in 90 s (K73). | A result is lost, and a forger claims its step. Not traced further. |
 | `states --target` 950002952 | Every step of a pipeline aborts. | No microbatch counts, beside a forger that is refused in each step. Not traced further. |
 | `states --heavy --target` 706005454, `lies --heavy --target` 706006714 | A stage stands still, or aborts every step (K72). | Not traced. |
+| `archive --heavy --target` 980003168 | After all volunteers have lost their disks, every step aborts for want of the archive's copy. | One of its results had rotted. Not traced further. |
 | `states --guard` 950005525 | A step of two members commits 4 s after the archive has died. Its copy is on the archive's disk. | The leader was paused for 6 s, and seems to take a report that had waited for a new one. |
 | `states` 960000652, `disks --heavy` 970002601 | A pipeline's microbatches go on past their limit of 30 s. | Not traced. |
 | `states --heavy` 960002379 | A round is undecided after 24 s, with a hard end of 20 s. | Not traced. |
-| `custody` 960001089 | A peer that has left is given a slice as an attendant. | Not traced. |
+| `custody` 960001089, `custody --heavy` 980001261 | A peer that has left is given a slice as an attendant. | Not traced. |
 | `custody --target` 960005518 | The archive is said to delete its only file of a step. | It drops a second file of that state, and keeps the first. The judge does not count the one that an old disk has brought back. |
 
 These failed earlier, and now pass with no fix that is known to be theirs, so their causes may remain: `states --heavy` 704000323 (two differ, and neither can replay), 714001481 (a step commits with one copy after all lose power)

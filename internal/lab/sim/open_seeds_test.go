@@ -120,6 +120,7 @@ func TestOtherSeedsWithStates(t *testing.T) {
 		{950002952, States.WithTarget(), "no 2 rounds in a row have answered every peer"},
 		{950005525, States.WithGuard(), "the archive's copy is long gone"},
 		{970004130, States.WithTarget().AsHeavy(), "though no volunteer has erred"},
+		{980003168, Archiving.WithTarget().AsHeavy(), "no 2 rounds in a row have answered every peer"},
 		{960000652, States, "after a trainer asked for microbatches"},
 		{960002379, States.AsHeavy(), "is undecided after"},
 		{960001089, Custody, "must not own"},
