@@ -169,3 +169,15 @@ func TestOneVolunteersStateIsRefusedOnceTheLedgerNoLongerNamesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint(t *testing.T) {
+	testkit.KnownBug(t, "an-upgraded-dispute-is-exported", "it takes step 32 for sound")
+	a := newArchive(t) // which has no footing
+	a.checkpoint(16)
+	a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
+	testkit.Check(t, a.Store.Objections().Put(a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 48)))
+	model := testkit.Must(a.Store.Choose(archivestore.Choice{}))
+	if model.Close(); model.Step != 16 {
+		t.Errorf("it takes step %d for sound", model.Step)
+	}
+}

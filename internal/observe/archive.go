@@ -77,6 +77,13 @@ func (r *Record) ofArchive(id, text string) string {
 	return fmt.Sprintf("Archive %s: %s", id, text)
 }
 
+// exportLags reports whether the run has made several checkpoints since the newest that an archive would export.
+func (r *Record) exportLags(shown *pb.ArchiveGlance_Archive) bool {
+	return slices.ContainsFunc(r.glance.Archive.Stages, func(g *pb.ArchiveGlance_Stage) bool {
+		return g.SettledStep > shown.GetExportStep()+4*max(registrar.Interval, g.Interval)
+	})
+}
+
 // awaitedTrust is the last step that was taken without an audit, if an archive has it and yet would not export it. Otherwise it is 0.
 func (r *Record) awaitedTrust(shown *pb.ArchiveGlance_Archive) (step uint64) {
 	for _, at := range shown.Copies {
@@ -116,9 +123,11 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	default:
 		a.Text = fmt.Sprintf("The archive's copy is of step %d, which is %s and %s old.", a.Step, counted(int(a.StepsBehind), "step"), Duration(a.AgeS))
 	}
-	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
+	areIndependent := r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1
+	lags := a.Whole && !areIndependent && r.exportLags(shown)
+	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && areIndependent {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
-	} else if r.awaitedTrust(shown) > 0 || r.hasWithdrawn(shown.GetExportStep()) {
+	} else if lags || r.awaitedTrust(shown) > 0 || r.hasWithdrawn(shown.GetExportStep()) {
 		a.Text += " An export needs your word."
 	} else if a.ExportStep != nil && a.ExportedUpTo > *a.ExportStep {
 		a.Text += fmt.Sprintf(" An export would be of step %d, which is also the state after step %d.", *a.ExportStep, a.ExportedUpTo)
@@ -137,6 +146,9 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
 	case shown.Trouble.GetLacksBackup():
 		a.Warning = "The archive is not known to have the weights of the last two backups: leave any other archive running until this has copied them. If that does not end this, make a new backup."
+	case lags && r.awaitedTrust(shown) == 0:
+		a.Warning = fmt.Sprintf("The archive has borne out nothing after step %d, so it exports nothing newer: see its log. "+
+			"If its script cannot catch up, give `export` a --step, or start the archive without the script.", shown.GetExportStep())
 	case shown.Exports.GetTrouble() != "":
 		a.Warning = fmt.Sprintf("A scheduled export has failed (%s): see the archive's log.", Printable(shown.Exports.Trouble))
 	}

@@ -101,3 +101,17 @@ func TestAnArchiveThatExportsNothingIsNamedBesideOneThatDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveWhoseAuditIsFarBehindPromisesNoExport(t *testing.T) {
+	for exportStep, isTold := range map[uint64]bool{32: true, 624: false} {
+		record, now := observe.New(&pb.Settings{Stages: 1}), time.Unix(1e9, 0)
+		record.See(now, &pb.Glance{AgeMs: 1, Stages: []*pb.Glance_Stage{{Step: 641}}, Archive: &pb.ArchiveGlance{
+			Stages:   []*pb.ArchiveGlance_Stage{{SettledStep: 640, Interval: 16}},
+			Archives: []*pb.ArchiveGlance_Archive{{Reachable: true, Copies: []*pb.Position{{Step: 640}}, ExportStep: &exportStep}},
+		}})
+		a := record.Overview(now, nil).Archive
+		if strings.Contains(a.Warning, "nothing after step 32") != isTold || strings.Contains(a.Text, "would be") == isTold {
+			t.Errorf("with an export of step %d, it says %q and %q", exportStep, a.Text, a.Warning)
+		}
+	}
+}
