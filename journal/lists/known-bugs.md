@@ -138,6 +138,7 @@ The proofs and later finds that are not fixed.
 | [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [An absurd gradient counts for good if its sender began the run alone](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) | `TestAFounderThatHasLongBeenAloneDoesNotMakeAnAbsurdNormUsual` |
+| [Once, a stage of four founders had only three](../bugs/a-founder-is-not-placed.md) | no test |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
