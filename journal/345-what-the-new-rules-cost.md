@@ -58,6 +58,22 @@ The next took 5.5 s, where the four before had taken 0.2 to 0.6. That run was ju
 
 ## 640 peers that only average
 
+`15125bd6` and `3a7f4aa1` ran three rounds of `commonweal-640-tenth` in turn, in the same kind of sandbox. The death of 5% was moved to round 2, and the leader's to round 3. Each run has 24 rounds, as there are eight stages.
+
+| Seed | Build | Aborted | Peers omitted | Median wait, s | Longest, s | Core-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | `15125bd6` | 0 | 0 | 47.7 | 57.2 | 7,624 |
+| 8 | `3a7f4aa1` | 0 | 2 | 48.6 | 78.9, and two rounds have no time | 8,655 |
+| 9 | `15125bd6` | 0 | 0 | 47.9 | 56.1 | 7,290 |
+| 9 | `3a7f4aa1` | 0 | 0 | 48.0 | 53.4 | 7,357 |
+| 10 | `15125bd6` | 0 | 0 | 47.1 | 50.3 | 7,045 |
+| 10 | `3a7f4aa1` | 0 | 0 | 48.2 | 54.9 | 7,443 |
+
+No run had a violation or an overloaded emulator. The median wait is up to 2% longer. **The new build's worst round is further from its floor**: 3.4 and 6.3 times with seeds 9 and 10, against 1.4 and 1.2.
+Those ratios, the two omissions and the round of 78.9 s were not traced.
+
+### A first try
+
 `15125bd6` and `102ecf8b` ran the first two rounds of `commonweal-640-tenth` in turn, three times each, in the same kind of sandbox. The limit of 225 s was again too short: it ended one run of the old build before its report, and all three of the new one in round 2.
 
 | Build | Round 1, s | Round 2, s | Core-seconds | Judged |
