@@ -242,3 +242,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Readings of the tests that changed after `e8499618`](399-third-readings.md)
 - [A roll call for each era](420-a-roll-call-for-each-era.md)
 - [The whole audit, and 24,000 seeds](449-the-whole-audit-and-a-sweep.md)
+- [The seeds that looked like losses, and 25,200 more](450-seeds-that-looked-like-losses.md)
+- [A leap and its loss](460-a-leap-and-its-loss.md)
+- [470. Second readings, and the audit's failures](470-second-readings.md)

@@ -30,7 +30,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A loss can use a weight of no stage unseen](an-unwatched-loss-uses-a-foreign-weight.md)
 - [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
-- [With overlap, lone members' checkpoints abort every fourth step](lone-members-checkpoints-abort-steps-with-overlap.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
 - [Without an archive, the first weights leave with their maker](no-archive-keeps-the-first-weights.md)
 - [A bound on the noise drops a dead member whose parts had arrived](noise-drops-a-safe-member.md)
@@ -45,17 +44,20 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
 - [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
-- [In a stage of two, an absurd gradient commits beside a NaN](an-absurd-one-of-two-commits.md)
 - [An honest member whose data changes at once can be suspended](an-honest-leap-can-be-suspended.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
-- [After the others' weights of 0 in step 1, a quick key commits alone](weightless-founders-free-a-quick-key.md)
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
-- [A new leader forgets goodbyes](a-new-leader-forgets-goodbyes.md)
 - [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
 - [A trainer that checks no `result_sum` can read a damaged result](an-unchecked-result-can-be-damaged.md)
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
-- [Zeros let an absurd gradient in](zeros-let-an-absurd-gradient-in.md)
+- [After a move there and back, values that name no stage counted in the wrong one](a-move-there-and-back-goes-unnoticed.md)
+- [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
+- [A restart rewound a stream's own generator](a-streams-own-generator-is-rewound.md)
+- [`counted` can be wrong after an interrupted call](an-interrupted-hand-in-seems-not-to-count.md)
+- [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
+- [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
+- [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
 
 ## Assumed, as no fix is possible
 
@@ -204,6 +206,9 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [`--up-to-date` counted a damaged ledger, and receipts were lost](up-to-date-counts-a-damaged-disk.md)
 - [A new archive never copied the last backup's weights](a-new-archive-lacks-the-backups-weights.md)
 - [Three coordinators waited only 10 s for witnesses if one of them was up a minute ago](three-trust-a-young-disk.md)
+- [A stage's last holder left on a dead archive's word, though newcomers were there](a-dead-archives-word-lets-a-leaver-go.md)
+- [A paused or stopped run hid every warning about its archives](a-halt-hides-the-archives-warnings.md)
+- [`status` had no concern about a new archive that lacked a backup's weights](a-moved-archive-lacks-a-backup.md)
 
 ## Fixed: wrong answers
 
@@ -485,6 +490,25 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [An epoch that ended amid an accumulation shrank Lightning's next step](an-epoch-that-ends-early-shrinks-lightnings-next-step.md)
 - [Dropout on a CPU reshuffled a resumed stream's shard](dropout-reshuffles-a-resumed-stream.md)
 - [With persistent workers, a restart reshuffled a stream](persistent-workers-reshuffle-a-resumed-stream.md)
+- [A short pause of the sound peers lets a refused one commit alone](a-blip-lets-the-refused-commit-alone.md)
+- [A seed that a hook had set did not reach the stream](a-hooks-seed-misses-the-stream.md)
+- [A loader was taken for restored, though Lightning had not given it its state](a-loader-is-not-given-its-state.md)
+- [A restarted trainer that owed a replay went on from its own checkpoint of the state in doubt](a-new-trainer-skips-the-replay.md)
+- [A refused peer that has been alone counts beside the sound majority](a-refused-peer-left-alone-blunts-the-rule.md)
+- [A lone member's checkpoint was exported after a newcomer had computed another state](a-refuted-checkpoint-is-exported.md)
+- [A restart between two epochs replayed a random stream](a-restart-between-epochs-replays-a-random-stream.md)
+- [A stage got its neighbour's dict in another order](a-stages-dict-arrives-in-another-order.md)
+- [With several trainers, a coded result did not reach `output`](a-teams-output-keeps-its-input.md)
+- [With several trainers, `finished` counted lost microbatches](a-teams-tally-counts-lost-microbatches.md)
+- [A lone member's wrong file was written amid its tie with the archive](a-tie-spares-a-lone-members-file.md)
+- [In a stage of two, an absurd gradient commits beside a NaN](an-absurd-one-of-two-commits.md)
+- [After an upgrade, a run's samples began again if a second dataset drew first](an-upgrade-deals-samples-again.md)
+- [Another trainer's sampler was replaced without a word](another-trainers-sampler-is-replaced.md)
+- [Lightning read a stream before its random numbers were set](lightning-reads-before-the-epoch-is-opened.md)
+- [Two archives with one `--export-to` spoilt each other's exports](two-archives-share-a-folder-of-exports.md)
+- [Unequal activations and constants passed for equal](unequal-activations-pass-for-equal.md)
+- [After the others' weights of 0 in step 1, a quick key commits alone](weightless-founders-free-a-quick-key.md)
+- [An absurd gradient commits beside gradients of zeros](zeros-let-an-absurd-gradient-in.md)
 
 ## Fixed: security
 
@@ -553,6 +577,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [`publish` sent what git's global ignore file names](publish-skips-the-global-ignore-file.md)
 - [A URL's password with an unusual character was published](url-passwords-are-still-published.md)
 - [`publish` let out a private key that the shell had split into words](publish-misses-a-split-key.md)
+- [After a restore, a withdrawn invite got in before the peers that knew of it](a-withdrawn-invite-outruns-its-ban.md)
+- [Any user of a coordinator's machine could read the page](other-users-read-the-page.md)
 
 ## Fixed: crashes
 
@@ -736,6 +762,11 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Slow peers that never had a weight kept their votes, and every step aborted](slow-listeners-abort-every-step.md)
 - [`--up-to-date` did nothing](up-to-date-does-nothing.md)
 - [An installation that hung kept all later code out](a-hung-installation-keeps-new-code-out.md)
+- [A deposit that nobody had kept an archive from its first state, and the run stood still](a-lost-deposit-keeps-an-archive-from-its-first-state.md)
+- [A joiner hung for good in the installation of code that the run had left](a-past-codes-installation-hangs.md)
+- [A follower that was elected just after its start called the roll alone](a-restarted-follower-calls-the-roll-alone.md)
+- [After a rewind, archives fetched given-up results until their disks were full](archives-fetch-given-up-results-without-end.md)
+- [First weights that had given way passed for a way to the last step](replaced-first-weights-pass-for-a-way.md)
 
 ## Fixed: other promises
 
@@ -923,6 +954,17 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A timer made a peer say goodbye](a-timer-makes-a-peer-say-goodbye.md)
 - [A layer was refused for its spelling](an-equal-layer-is-refused.md)
 - [`status` showed only the best of several archives](status-shows-one-archive-of-several.md)
+- [A script that changed its model after training skipped the last replay](a-changed-model-skips-the-last-replay.md)
+- [`backup` failed beside a dead archive, though another had the weights](a-dead-archive-blocks-backups.md)
+- [A member that dies after its upload leaves a step on two disks, beside idle peers](a-dead-member-calls-no-witness.md)
+- [A trainer in Go could not say that a microbatch has no weight](a-go-trainer-cannot-say-weightless.md)
+- [A run's last step got no checkpoint, or got it late, though it could be made](a-last-checkpoint-misses-its-savers.md)
+- [A new leader forgets the open step's goodbyes](a-new-leader-forgets-goodbyes.md)
+- [With a target and unequal groups, the guard refutes true averages](coded-groups-alarm-the-guard.md)
+- [`export` named a damaged file, and hid the missed audit that stopped it](damage-hides-a-missed-audit.md)
+- [With overlap, lone members' checkpoints aborted steps](lone-members-checkpoints-abort-steps-with-overlap.md)
+- [`status` hid an archive that exported nothing, if another did](status-hides-an-archive-that-exports-nothing.md)
+- [`status` had no concern about an archive whose audit was stuck](status-hides-an-audit-that-is-stuck.md)
 
 ## Fixed: tests and scripts
 
@@ -953,6 +995,11 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [On a busy machine, peers behind routers failed to meet](a-shared-port-spoils-a-meeting.md)
 - [After slow steps, `status` took 16 steps' time to offer `rollback --accept`](slow-steps-put-off-the-offer-to-accept.md)
 - [A test of accumulation depended on the tests before it](accelerates-state-outlives-a-test.md)
+- [A test counted conductors by the log](a-test-counts-conductors-by-the-log.md)
+- [A test's hand-ins were spread over more than its deadline](a-tests-hand-ins-straddle-the-deadline.md)
+- [A test's trainer did not hand in again after `stale`](a-tests-trainer-ignores-stale.md)
+- [The audit's judge did not know of a stateless trainer's move, or of one trial's blackout](the-audit-misses-a-move-and-a-blackout.md)
+- [The simulator's judge took an overtaken report for a sign of life](the-judge-hears-overtaken-reports.md)
 
 ## Refuted, or with no possible fix
 
