@@ -245,3 +245,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The seeds that looked like losses, and 25,200 more](450-seeds-that-looked-like-losses.md)
 - [A leap and its loss](460-a-leap-and-its-loss.md)
 - [470. Second readings, and the audit's failures](470-second-readings.md)
+- [A first run on a GPU](500-a-first-run-on-a-gpu.md)

@@ -58,6 +58,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
 - [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
+- [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
 
 ## Assumed, as no fix is possible
 

@@ -6,6 +6,12 @@ Models that had not written the code made these checks, on real processes. *D* i
 
 | Promises | Commit | Check | Result |
 | --- | --- | --- | --- |
+| P1 to P4, P8, P10, P18, P19, P22, P23, P35, P36, P41 to P43, P45, P50 to P57, P60, P64, P69, P71, P83, P97, P130 | 36a8419f | 16 storms in 15 modes, with 3,019 faults, 8,401 averages recomputed, 1,068 pipeline steps and 1,109 checkpoints | Held |
+| P5, P6, P12, P27, P33, P68 | 36a8419f | Those storms, and trials | **Broken:** 28 of 8,793 rounds passed the deadline by over 2 s. Three trials broke the rest, and are since fixed. |
+| P134, P140 to P142 | 36a8419f | Upgrades from all four older builds, with one and three coordinators, and nine documented programs of 15125bd6 | Held, but for a moved archive's backups, since fixed |
+| P56, P62, P71, P130 to P135 | 36a8419f | Two storms with 2,324 commits, 229 exports, 4 restores, 9 rewinds and 604 damaged files | Held |
+| P41 to P43, P45, P123, P158 | 36a8419f | Three storms of a PyTorch pipeline, with 165 faults | Held: 799 steps are those of one process |
+| P8, P101, P104 | 36a8419f | Trials of streams, moves and several trainers | **Broken** in eight ways, of which three are partly open. Six of 60 draws of streams differ, and were not traced. |
 | P1 to P4, P8, P10, P11, P18, P19, P22, P23, P35, P41 to P43, P45, P50 to P57, P60, P64, P69, P159 | 15e1788d | 27 storms, with 3,577 faults, 12,118 rounds, 11,077 averages recomputed and 3,516 pipeline steps | Held. 300 pipeline steps aborted. |
 | P5, P6, P12, P27 | 15e1788d | Those storms | **Broken:** 102 rounds passed the deadline, 24 by over 2 s. 48 aborts and 6 commits on too few disks were not fully traced. |
 | P30 | 15e1788d | Trials of absurd gradients | **Broken** [after a lone first step](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) and [beside zeros](../bugs/zeros-let-an-absurd-gradient-in.md), which is since fixed. |
