@@ -18,6 +18,19 @@ A model that wrote none of these changes read each, and asked whether the old ch
 | `880f810e`: no newcomer stands in, a third peer joins after step 1, and refused inputs abort early | Yes, as founders now vote. | Stands. No assertion on lost steps has changed. |
 | `3e1eb00c`: a leaver is not one of three sound disks | Yes: in two fresh seeds that it failed, most of the stage had just left. | Stands. |
 | The guard's tests of leaps tell a loss | No, but the rule has [changed on purpose](460-a-leap-and-its-loss.md). | **Weaker** for a trainer that tells no loss. That case has its own marked test and its line in the documents, and the audit's `guard` passes without a loss. |
+| `0f859511`: a new leader believes neither of two | Yes: it asserted the bug. | Stands. The same times hold for a leader that stays, and the takeover has its own test. |
+| `0f859511`: the registrar's rig dropped withdrawn records | No. | **Too loose, and tightened.** A file that was written and then withdrawn passed for never written. The rig keeps both again. |
+| `0f859511`: the simulated organiser calls off more editions | Yes: that wait is the fix's cost. | **Weaker** by that wait, **and tightened:** any failing key was an excuse, and now only a member of that step is. 400 fresh seeds pass. |
+| `0f859511`: the simulator's ledger forgets records | Yes: it ignored that. | **Weaker:** the judge protects no withdrawn record's file, and asks only that it was unsettled. Only the registrar's own test checks why it went, and that another way was left. |
+| `0f859511`: a simulated leaver first reads its disk | Yes: the real peer does. | Stands. |
+| `2b799106`: `--trust-step` is advised only beside an archive | Yes: the advice is now for one archive. | Stands, and asserts more. |
+| `791af4f1`: the page refuses other users | Yes: it wanted the owner refused. | Stands, and tries more paths. It is skipped unless it runs as root. |
+| `82f5dfde`: saves of 4, 7 and 7 | Yes: the missing one was the bug. | Stands, and is stricter. |
+| `ae883c58`: a restored loader, whose hook draws in the first epoch | **No.** | **Weaker.** That case passed for a while and is now marked, as [an open bug](bugs/a-streams-own-generator-is-rewound.md). Only its count of samples is still asserted. |
+| `ae883c58`: an endless stream raises an error after so many samples | No. | **Too loose, and tightened.** A restart gets past errors, so the test of epochs that the module cuts short passed even if nothing else ended the reading. It now checks the log. |
+| `0d38879e`: that error comes after 20,000 samples, not 1,000 | Yes: a restart now reads 10,000 more on purpose. | **Weaker** as a bound, but it still fails a reading without end. |
+| `f9883d10`: the GPU's pipeline test passes `works` | Yes: its calls lacked an argument. | Stands, with the same tolerance. It was only read here, and not run. |
+| `ea0e1df5`, `b31e8109`, and the peer's and volunteer's tests: helpers follow the code | No. | Stands. The assertions are the same. |
 
 ## The audit
 

@@ -569,7 +569,7 @@ def test_a_loaders_own_generator_keeps_its_workers_order(swarm_of):
     assert module.weight.tolist() == first(36)
 
 
-def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_of):
+def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_of, caplog):
     class Cut(Module):
         def on_train_batch_start(self, _, index):
             return -1 if index == 3 else None
@@ -577,6 +577,7 @@ def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_
     _, ada = swarm_of(None, "ada")
     fit(ada, 5, Cut(), stream=Circling)
     assert fit(ada, 9, Cut(), stream=Circling).model.weight.tolist() == [3, 3, 3] + [0] * 9
+    assert "for ever" not in caplog.text  # an error, too, ends the reading
 
 
 def test_a_loader_gets_its_state_between_epochs_too(swarm_of, tmp_path):

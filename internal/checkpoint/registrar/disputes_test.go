@@ -195,8 +195,8 @@ func TestALoneMembersCheckpointIsWithdrawnOnceANewcomerDiffers(t *testing.T) {
 		s.pass(time.Minute)
 		newcomer.dead = true
 		s.pass(time.Minute)
-		if (len(s.written) == 0) != c.hasOtherWay {
-			t.Errorf("%+v: the ledger has %v", c, s.written)
+		if s.expect("3 SINGLE?"); (len(s.standing()) == 0) != c.hasOtherWay {
+			t.Errorf("%+v: the ledger has %v", c, s.standing())
 		}
 	}
 }

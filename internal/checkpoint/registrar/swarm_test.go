@@ -26,12 +26,13 @@ type swarm struct {
 	peers    []*peer
 	receipts map[[2]uint64]*pb.Receipt
 	controls *pb.Controls
-	view     registrar.View // what each has beside the peers
-	written  []*pb.Checkpoint
+	view     registrar.View   // what each has beside the peers
+	written  []*pb.Checkpoint // even those that were withdrawn, as somebody may have read them first
 
 	stateBytes, resultBytes uint64
 	beat                    time.Duration
 	forgotten               int
+	withdrawn               []*pb.Checkpoint
 	ledgerIsDown            bool
 }
 
@@ -79,7 +80,7 @@ func (s *swarm) archive(computes bool) *peer {
 
 func (s *swarm) takeOver() {
 	config := s.config
-	config.Last, config.Checkpoints, s.config.Seed = slices.Clone(config.Last), s.written, config.Seed+1
+	config.Last, config.Checkpoints, s.config.Seed = slices.Clone(config.Last), s.standing(), config.Seed+1
 	s.Registrar = registrar.New(s.now, config)
 }
 
@@ -210,7 +211,7 @@ func (s *swarm) pass(span time.Duration) {
 		}
 		records, forgotten := s.Drain()
 		s.forgotten += len(forgotten)
-		s.written = slices.DeleteFunc(s.written, func(record *pb.Checkpoint) bool { return !record.Settled && slices.Contains(forgotten, record) })
+		s.withdrawn = append(s.withdrawn, slices.DeleteFunc(slices.Clone(forgotten), (*pb.Checkpoint).GetSettled)...)
 		for _, record := range records {
 			s.check(record)
 			s.written = append(s.written, record)
@@ -241,6 +242,10 @@ func (s *swarm) expect(want ...string) {
 	if !slices.Equal(got, want) {
 		s.Fatalf("the ledger has %q, want %q", got, want)
 	}
+}
+
+func (s *swarm) standing() []*pb.Checkpoint {
+	return slices.DeleteFunc(slices.Clone(s.written), func(record *pb.Checkpoint) bool { return slices.Contains(s.withdrawn, record) })
 }
 
 func (s *swarm) newest() *pb.Checkpoint { return s.written[len(s.written)-1] }

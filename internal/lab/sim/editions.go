@@ -64,9 +64,11 @@ func (w *world) isHaltHopeless(t *term) bool {
 	for index, shown := range t.conductor.Glance(t.clock()).GetArchive().GetStages() {
 		stage := uint32(index)
 		last := w.ledger.receipt(int(stage), w.judge.lastChange(stage))
-		crew, members, opponents := w.crew(stage), last.GetMembers(), shown.Disagreeing
-		if len(members) > 1 && last.Epoch < t.epoch {
-			opponents = slices.Concat(opponents, shown.Failing)
+		crew, members, opponents := w.crew(stage), last.GetMembers(), slices.Clone(shown.Disagreeing)
+		for _, m := range members {
+			if last.Epoch < t.epoch && slices.Contains(shown.Failing, m.Name) {
+				opponents = append(opponents, m.Name)
+			}
 		}
 		isIt, isAnother := func(m *pb.Receipt_Member) bool { return m.Id == crew[0].id }, func(name string) bool { return name != crew[0].name }
 		if len(crew) == 1 && (len(members) > 0 && !slices.ContainsFunc(members, isIt) || slices.ContainsFunc(opponents, isAnother)) {
