@@ -12,4 +12,4 @@
 
 **Test.** `TestItTakesTwoToMakeAnAbsurdScaleUsual`.
 
-**Cost.** After a true rise of over 1,000 times, the scale follows only from the first step with two members.
+**Cost.** After a true rise of over 1,000 times, the scale follows only from the first step with two members, and until it has, [a sound member can be refused](a-lone-members-true-scale-stays-absurd.md).

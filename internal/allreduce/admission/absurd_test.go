@@ -83,3 +83,21 @@ func TestItTakesTwoToMakeAnAbsurdScaleUsual(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneMembersTrueScaleBecomesUsual(t *testing.T) {
+	testkit.KnownBug(t, "a-lone-members-true-scale-stays-absurd", "the sound gradient is left out")
+	s := withNorms(1e-4)
+	for range 30 {
+		s = after(s, withNorms(1))
+	}
+	for range 2 {
+		s = after(s, withWeights(1, 1))
+	}
+	s = after(s, keeping(1, pb.Drop_REASON_SILENT, withWeights(1, awaited)))
+	if len(s.Absurd()) > 0 {
+		t.Error("the sound gradient is left out")
+	}
+	if s.Seats[0].Norm = 1e8; len(s.Absurd()) == 0 {
+		t.Error("an absurd gradient counts")
+	}
+}

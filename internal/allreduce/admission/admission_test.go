@@ -244,3 +244,13 @@ func TestAFounderThatHasNeverHadAWeightMakesUpNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestAbstainersHoldNoRefusedStepOpen(t *testing.T) {
+	for lastWeightIn, want := range map[uint64]bool{0: true, 1: false} {
+		s := after(withWeights(0, 0, 1), keeping(2, pb.Drop_REASON_BAD_INPUT, withWeights(0, 0, 1)))
+		s.Last.Step, s.Last.Voters = 2, []*pb.Receipt_Voter{{Id: 0, Step: lastWeightIn}, {Id: 1, Step: lastWeightIn}}
+		if s.Seats[2].IsRefused = true; s.IsMostlyRefused() != want || (s.Shortfall() != nil) != want {
+			t.Errorf("after weights in step %d, it is mostly refused: %v, and gets %v", lastWeightIn, s.IsMostlyRefused(), s.Shortfall())
+		}
+	}
+}

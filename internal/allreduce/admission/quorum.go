@@ -48,15 +48,24 @@ func (s Stage) wasSilent(seat Seat) bool {
 	return s.Last.DropOf(seat.ID).GetReason() == pb.Drop_REASON_SILENT
 }
 
+// electorate is the voters that do not abstain. One does if it has never had a weight, and says that it has none now.
+func (s Stage) electorate() map[uint64]uint64 {
+	voters := s.voters()
+	for _, seat := range s.Seats {
+		if seat.isMember() && seat.HandedIn && voters[seat.ID] == 0 {
+			delete(voters, seat.ID)
+		}
+	}
+	return voters
+}
+
 // Shortfall says why the members are under half of the voters, or is nil. Ask once they have all handed in.
 // A step that falls short should take back whoever returns until its deadline, and abort then.
 func (s Stage) Shortfall() error {
-	voters := s.voters()
+	voters := s.electorate()
 	var members, slow int
 	for _, seat := range s.Seats {
-		switch renewed, votes := voters[seat.ID]; {
-		case seat.isMember() && seat.HandedIn && renewed == 0: // it has never had a weight, and says that it has none now
-			delete(voters, seat.ID)
+		switch _, votes := voters[seat.ID]; {
 		case votes && seat.isMember():
 			members++
 		case votes && seat.Drop.Reason == pb.Drop_REASON_TOO_SLOW:
@@ -75,7 +84,7 @@ func (s Stage) Shortfall() error {
 
 // IsMostlyRefused reports whether the step must fall short, whoever else returns.
 func (s Stage) IsMostlyRefused() bool {
-	voters, refused := s.voters(), 0
+	voters, refused := s.electorate(), 0
 	for _, seat := range s.Seats {
 		if _, votes := voters[seat.ID]; votes && seat.IsRefused {
 			refused++
