@@ -147,3 +147,4 @@ The proofs and later finds that are not fixed.
 | [`counted` can be wrong after an interrupted call](../bugs/an-interrupted-hand-in-seems-not-to-count.md) | `test_values_count_though_their_call_was_interrupted_before_it_heard_so` |
 | [A restart rewinds the own generator of a stream that is reloaded or restored](../bugs/a-streams-own-generator-is-rewound.md) | `test_and_one_that_is_reloaded_or_restored`, `test_lightning_needs_no_seed_to_keep_a_streams_order` |
 | [Just after the upgrade of a disputed run, `export` trusts a wrong step](../bugs/an-upgraded-dispute-is-exported.md) | `TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint` |
+| [An honest member that was alone is refused as absurd once its partner falters](../bugs/a-lone-members-true-scale-stays-absurd.md) | `TestALoneMembersTrueScaleBecomesUsual` |
