@@ -230,9 +230,9 @@ class Reader:
     def _fetch(self) -> Any:
         fetcher, may_be_spent = self._fetcher, self._is_restored and not self._place.samples
         self._is_restored = False
-        self._states = copy.deepcopy(fetcher.combined_loader._state_dicts()) if fetcher.batches else None
         try:
             with self._order.generators.lent():
+                self._states = copy.deepcopy(fetcher.combined_loader._state_dicts()) if fetcher.batches else None
                 return next(fetcher)
         except StopIteration:
             if not may_be_spent:  # by the epoch before
@@ -253,6 +253,9 @@ class Reader:
             state.pop(STATES, None)  # all begin the epoch again together
         elif self._states:
             state[STATES] = self._states
+        elif STATES in state and self._place.samples:  # Lightning's have the model's generators, as a new epoch does
+            with copy.copy(self._order.generators).lent():  # a copy, so that saving changes no later draw
+                state[STATES] = self._loop._combined_loader._state_dicts()
 
 
 def _set(counts: Any, count: int) -> None:

@@ -464,6 +464,46 @@ def test_and_one_that_is_reloaded_or_restored(swarm_of, tmp_path, loader, reload
         raise Symptom
 
 
+class Blocks(Stream):
+    """Its state has the global generator, which shuffles each half."""
+
+    read, block = 0, ()
+
+    def __iter__(self):
+        while self.read < SIZE:
+            if self.read % 6 == 0:
+                self.block = (self.read + torch.randperm(6)).tolist()
+            self.read += 1
+            yield {"x": torch.eye(SIZE)[None, self.block[(self.read - 1) % 6]]}
+
+    def state_dict(self):
+        return {"read": self.read, "block": self.block, "generator": torch.get_rng_state()}
+
+    def load_state_dict(self, state):
+        self.read, self.block = state["read"], state["block"]
+        torch.set_rng_state(state["generator"])
+
+
+class SizedBlocks(Blocks, Sized):
+    pass
+
+
+@pytest.mark.parametrize("stream", [Blocks, SizedBlocks])
+def test_a_streams_state_has_its_own_random_numbers_and_not_the_models(swarm_of, tmp_path, stream):
+    class Drawing(Module):
+        def on_train_batch_end(self, *_):
+            torch.rand(SIZE)
+            if self.global_step == 3:
+                self.trainer.save_checkpoint(file)
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (9, SIZE):
+        transformers.set_seed(0)
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada, samples=lambda _: 1)], **QUIET)
+        trainer.fit(Drawing(), stream(), ckpt_path=file if file.exists() else None)
+    assert trainer.model.weight.tolist() == first(SIZE)
+
+
 def test_also_where_an_epoch_is_one_step(swarm_of):
     class Noting(Module):
         def training_step(self, batch):
