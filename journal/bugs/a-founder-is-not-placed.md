@@ -7,6 +7,6 @@
 **How it shows.** Four peers join a run without a recipe, and their trainers give one at once. One then waits 120 s for four peers in its stage, and sees three, at step 1, with nothing handed in.
 Another run of about 35 failed after as long, but its output was not kept.
 
-**Cause.** Not found: the programs' logs were gone. That set-up alone passed 241 more times, most of them on starved cores. Nothing in it is particular to this test.
+**Cause.** Not found: the programs' logs were gone. That set-up alone passed 384 more times, most of them on starved cores. Nothing in it is particular to this test.
 
 **Test.** None, as it does not repeat.
