@@ -59,6 +59,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
 - [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
+- [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
 
 ## Assumed, as no fix is possible
 
@@ -510,6 +511,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Unequal activations and constants passed for equal](unequal-activations-pass-for-equal.md)
 - [After the others' weights of 0 in step 1, a quick key commits alone](weightless-founders-free-a-quick-key.md)
 - [An absurd gradient commits beside gradients of zeros](zeros-let-an-absurd-gradient-in.md)
+- [Under Lightning, a stream's state saved the model's generator](a-streams-state-saves-the-models-generator.md)
 
 ## Fixed: security
 
@@ -966,6 +968,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [With overlap, lone members' checkpoints aborted steps](lone-members-checkpoints-abort-steps-with-overlap.md)
 - [`status` hid an archive that exported nothing, if another did](status-hides-an-archive-that-exports-nothing.md)
 - [`status` had no concern about an archive whose audit was stuck](status-hides-an-audit-that-is-stuck.md)
+- [Beside weightless founders, a refused step waited for its whole deadline](abstainers-hold-a-refused-step-open.md)
 
 ## Fixed: tests and scripts
 
