@@ -60,6 +60,8 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
 - [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
 - [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
+- [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
+- [A checkpoint from an epoch's end reshuffles a stream that saves torch's generator](an-epochs-checkpoint-reshuffles-a-stream.md)
 
 ## Assumed, as no fix is possible
 
