@@ -7,8 +7,8 @@ import "fmt"
 // Adding a protobuf field that may be ignored needs no new version. Anything else raises Newest.
 type Versions struct{ Oldest, Newest int }
 
-// Spoken are the versions of this program. Those before 9 take silence for leave to commit or to delete.
-var Spoken = Versions{Oldest: 9, Newest: 9}
+// Spoken are the versions of this program.
+var Spoken = Versions{Oldest: 10, Newest: 10}
 
 const versionsFormat = "swarmweave/%d-%d"
 
