@@ -34,9 +34,9 @@ func (r *round) checkDeadline() {
 	}
 	if r.committed() {
 		deadlineS := r.deadlineS(span{clockS, min(r.decidedS, r.endS)})
-		for _, m := range r.receipt.Members {
-			if handIns := r.candidates(m); len(handIns) > 0 && handIns[0].AtS-clockS > deadlineS {
-				r.violate(MissedDeadline, "%s is counted, but handed in after %.1f s", m.Name, handIns[0].AtS-clockS)
+		for _, c := range r.counted {
+			if c.handIn.AtS-clockS > deadlineS {
+				r.violate(MissedDeadline, "%s is counted, but handed in after %.1f s", c.Name, c.handIn.AtS-clockS)
 			}
 		}
 	}
@@ -155,11 +155,9 @@ func (r *round) someoneListened(during span) bool {
 // The deadline bounds uploads, so a round may wait for that.
 func (r *round) lastDownloadS(during span) float64 {
 	lateS, slowestS := 0.0, 0.0
-	for _, p := range r.parts {
-		if p.member && len(p.handIns) > 0 {
-			lateS = max(lateS, p.handIns[0].AtS-during.fromS)
-			slowestS = max(slowestS, r.downloadS(r.steadyLink(p.Peer, during, during)))
-		}
+	for _, c := range r.counted {
+		lateS = max(lateS, c.handIn.AtS-during.fromS)
+		slowestS = max(slowestS, r.downloadS(r.steadyLink(r.peers[c.Name], during, during)))
 	}
 	return lateS + slowestS
 }

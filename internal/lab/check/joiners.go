@@ -56,14 +56,14 @@ func (r *run) stepAt(atS float64) (step uint64) {
 
 func (r *run) firstWorkS(name string) float64 {
 	for _, round := range r.rounds {
-		for _, handIn := range round.counted {
-			if handIn.Name != name || handIn.Weight == 0 {
+		for _, c := range round.counted {
+			if c.Name != name || c.Weight == 0 {
 				continue
 			}
-			if work := r.workBehind(handIn); work != nil {
-				return cmp.Or(work.Passes.BeganS, work.AtS)
+			if c.work != nil {
+				return cmp.Or(c.work.Passes.BeganS, c.work.AtS)
 			}
-			return handIn.AtS
+			return c.handIn.AtS
 		}
 	}
 	return never

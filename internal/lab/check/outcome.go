@@ -138,44 +138,27 @@ func (r *round) checkAverage() {
 
 // findInputs returns what each member's trainer sent, or nil if the receipt names something else.
 func (r *round) findInputs() []input {
-	inputs := []input{}
-	counted := map[string]bool{}
+	seen := map[string]bool{}
 	for _, m := range r.receipt.Members {
-		if counted[m.ID] || m.Weight > 0 && counted["hand-in "+m.HandIn] {
+		if seen[m.ID] || m.Weight > 0 && seen["hand-in "+m.HandIn] {
 			r.violate(CountedTwice, "%s is counted again, with hand-in %s", m.Name, m.HandIn)
 		}
-		counted[m.ID], counted["hand-in "+m.HandIn] = true, true
-
-		candidates := r.candidates(m)
-		i := slices.IndexFunc(candidates, func(e history.Event) bool {
-			if r.Work.IsLossy() { // the name is then no hash, and only the digest shows what was counted
-				return r.accepted[naming{e.Seed, m.HandIn}] || e.Weight == 0
-			}
-			return m.HandIn == r.handInOf(input{vector: e.Vector(), weight: e.Weight})
-		})
-		if i < 0 {
+		seen[m.ID], seen["hand-in "+m.HandIn] = true, true
+	}
+	inputs := []input{}
+	for _, m := range r.receipt.Members {
+		i := slices.IndexFunc(r.counted, func(c contribution) bool { return c.isOf(m) })
+		if i < 0 || !r.names(m, r.counted[i].handIn) {
 			r.violate(FalseMember, "%s is counted with hand-in %s and weight %v, but its trainer sent no such valid vector",
 				m.Name, m.HandIn, m.Weight)
 			continue
 		}
-		r.counted = append(r.counted, candidates[i])
-		inputs = append(inputs, input{vector: candidates[i].Vector(), weight: m.Weight, group: m.Group})
+		inputs = append(inputs, input{vector: r.counted[i].handIn.Vector(), weight: m.Weight, group: m.Group})
 	}
 	if len(inputs) < len(r.receipt.Members) {
 		return nil
 	}
 	return inputs
-}
-
-// candidates are the valid hand-ins from which a member's contribution may come.
-func (r *round) candidates(m trainer.Member) []history.Event {
-	p := r.parts[m.Name]
-	if p == nil {
-		return nil
-	}
-	return distinct(slices.DeleteFunc(slices.Clone(p.handIns), func(e history.Event) bool {
-		return e.ID != m.ID || e.Weight != m.Claim() || !valid(e) || e.AtS > r.decidedS
-	}))
 }
 
 // distinct leaves out the hand-ins that only repeat the one before.

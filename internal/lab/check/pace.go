@@ -61,8 +61,8 @@ func (r *run) fateOf(name string) Peer {
 		switch p := round.parts[name]; {
 		case p != nil && p.member:
 			expected = true
-			if len(p.handIns) > 0 && p.heldS != never {
-				peer.WaitsS[step] = Figure(p.heldS - p.handIns[0].AtS)
+			if handedInS, found := round.lastCountedS(name); found && p.heldS != never {
+				peer.WaitsS[step] = Figure(p.heldS - handedInS)
 			}
 		case expected && round.committed() && r.runsThrough(name, span{round.startS, round.decidedS}):
 			peer.LeftOut = append(peer.LeftOut, step)

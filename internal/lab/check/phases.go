@@ -47,7 +47,7 @@ func (r *run) stepEndS(step uint64) float64 {
 		endS = max(endS, round.decidedS)
 		for name, p := range round.parts {
 			// One that holds it only later has begun from a checkpoint, or in another stage.
-			if p.heldS <= next[name] || isLast && p.microbatches() > 0 && p.heldS != never {
+			if p.heldS <= next[name] || isLast && round.microbatchesOf(name) > 0 && p.heldS != never {
 				endS = max(endS, p.heldS)
 			}
 		}

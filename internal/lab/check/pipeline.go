@@ -2,22 +2,10 @@ package check
 
 import (
 	"slices"
-
-	"github.com/commonweal/swarmweave/internal/lab/history"
 )
 
 // In a pipeline, a member's weight is the microbatches that its trainer finished: each with the right bytes, under
 // the plan in force, after the next stage had finished it, and nowhere else in its stage.
-
-// workBehind returns the pipeline request from which a hand-in's gradient comes, or nil.
-func (r *run) workBehind(handIn history.Event) *history.Event {
-	for _, e := range slices.Backward(r.worked[handIn.Step]) {
-		if e.Name == handIn.Name && e.AtS <= handIn.AtS {
-			return &e
-		}
-	}
-	return nil
-}
 
 // computedS is when a trainer first heard that all of its stage's microbatches were over.
 func (r *round) computedS() float64 {
@@ -55,13 +43,12 @@ func (r *round) checkMicrobatches() {
 		}
 	}
 	countedBy := map[uint64]string{}
-	for _, m := range r.receipt.Members {
-		handIns := r.candidates(m)
-		if m.Weight == 0 || len(handIns) == 0 {
-			continue // the latter is a false member
+	for _, c := range r.counted {
+		m, work := c.Member, c.work
+		if m.Weight == 0 {
+			continue
 		}
-		work := r.workBehind(handIns[0])
-		if work == nil || work.Code != "" || float64(len(work.Passes.Backward))*boastOf(handIns[0]) != m.Claim() {
+		if work == nil || work.Code != "" || float64(len(work.Passes.Backward))*boastOf(c.handIn) != m.Claim() {
 			r.violate(FalseMember, "%s is counted with weight %v, but its trainer did not finish that many microbatches", m.Name, m.Weight)
 			continue
 		}
@@ -102,11 +89,9 @@ func (r *round) checkAllOrNone() {
 
 // batch lists the microbatches in the round's average, by its trainers' own records.
 func (r *round) batch() (numbers []uint64) {
-	for _, m := range r.receipt.Members {
-		if handIns := r.candidates(m); m.Weight > 0 && len(handIns) > 0 {
-			if work := r.workBehind(handIns[0]); work != nil {
-				numbers = append(numbers, work.Passes.Backward...)
-			}
+	for _, c := range r.counted {
+		if c.Weight > 0 && c.work != nil {
+			numbers = append(numbers, c.work.Passes.Backward...)
 		}
 	}
 	slices.Sort(numbers)

@@ -75,8 +75,8 @@ type round struct {
 	parts     map[string]*part // by the peer's name
 	// eligible is in order of name.
 	eligible []*part
-	// counted has the members' hand-ins, and resultHash is that of their true average.
-	counted    []history.Event
+	// counted is in the receipt's order, and resultHash is that of its true average.
+	counted    []contribution
 	resultHash string
 	precision  *Precision
 	violations []Violation

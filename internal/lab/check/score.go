@@ -173,7 +173,7 @@ func (r *round) row(floorS float64) Round {
 		row.StepS += Figure(r.startS - startS)
 	}
 	for name, p := range r.parts {
-		row.Microbatches += p.microbatches()
+		row.Microbatches += r.microbatchesOf(name)
 		if bytes, known := r.sentBytes[r.step][name]; known && p.tookPart() {
 			row.SentMB[name] = float64(bytes) / 1e6
 		}
@@ -230,11 +230,4 @@ func spreadOf(figures []Figure) Spread {
 		P99:    figures[int(math.Ceil(float64(99*n)/100))-1],
 		Worst:  figures[n-1],
 	}
-}
-
-func (p *part) microbatches() int {
-	if i := slices.IndexFunc(p.handIns, valid); i >= 0 && p.member {
-		return p.handIns[i].Microbatches
-	}
-	return 0
 }

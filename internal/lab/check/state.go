@@ -27,9 +27,9 @@ func (r *run) checkStates(events []history.Event) {
 		if !known || (round.committed() && round.resultHash == "") {
 			continue // a violation that makes the average unknown has been reported
 		}
-		for _, handIn := range round.counted {
-			if handIn.Weight > 0 && handIn.State != state {
-				round.violate(WrongState, "%s is counted, but its gradient was computed on another state than the stage's", handIn.Name)
+		for _, c := range round.counted {
+			if c.Weight > 0 && c.handIn.State != state {
+				round.violate(WrongState, "%s is counted, but its gradient was computed on another state than the stage's", c.Name)
 			}
 		}
 		if round.committed() {
