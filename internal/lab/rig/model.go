@@ -130,6 +130,7 @@ func (t *trainee) replay(reply trainer.Reply) {
 	event.AtS, event.Op, event.Step, event.Receipt, event.State = history.NowS(), trainer.OpResult, reply.Receipt.Step, reply.Receipt, 0
 	if reply.Result == "" {
 		event.Code = trainer.CodeAborted
+		t.dropWork(anyStep)
 		t.model.at = &trainer.State{Stage: event.Stage, Step: event.Step}
 	} else {
 		var err error

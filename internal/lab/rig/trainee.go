@@ -134,8 +134,11 @@ func (t *trainee) train(round round) string {
 		}
 		round.sleep(t.ctx, retryInterval)
 	}
-	if code == "" {
+	switch code {
+	case "":
 		t.workAhead(round.step + 2)
+	case trainer.CodeAborted, trainer.CodeStale:
+		t.dropWork(anyStep)
 	}
 
 	if in != nil && undecided(code) {
