@@ -129,7 +129,7 @@ def organise(flags):
     size = activation_bytes(causal_lm.cut(load(OUT / "first"), 0, STAGES)(batch(0, 0)[0]), "bfloat16")
     run, archive = OUT / "coordinator", OUT / "archive"
     pipeline = {"stages": STAGES, "microbatches": MICROBATCHES, "activation_bytes": size}
-    daemon.run("init", dir=run, address=f"{os.environ['LAB_ADDRESS']}:7300", target=flags.target, **pipeline)
+    daemon.run("init", "--trial", dir=run, address=f"{os.environ['LAB_ADDRESS']}:7300", target=flags.target, **pipeline)
     services = [daemon.Daemon("coordinator", OUT / "coordinator.log", {}, dir=run)]
     publish("invite", daemon.run("invite", dir=run))
     while len(records := sorted(OUT.glob("[!.]*.json"))) < HOSTS - 1:

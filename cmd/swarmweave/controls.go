@@ -47,12 +47,17 @@ type setCommand struct {
 	RecipeFrom         *string        `env:"-" placeholder:"PEER" help:"Begin a new edition, with the settings of the next script that is started at this peer. For published code, use publish."`
 	Edition            *uint64        `env:"-" placeholder:"NUMBER" help:"Go on with the code and the recipe of an earlier edition, or call off the one that is coming."`
 	LeastVersion       *string        `env:"-" placeholder:"VERSION" help:"Peers of an older release of swarmweave end, and say so."`
+	Production         bool           `env:"-" help:"End a trial, or an earlier release's terms: a step then needs two disks, and an export two computations."`
+	Coordinators       *uint32        `env:"-" placeholder:"1" help:"With --production, in a run that has one: accept that receipts rest on its machine."`
 }
 
 func (c setCommand) Run(ctx context.Context) error {
 	change := controls.Change{
 		Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor, Microbatches: c.Microbatches, Noise: c.Noise, Target: c.Target,
-		BackTo: c.Edition, LeastVersion: c.LeastVersion,
+		BackTo: c.Edition, LeastVersion: c.LeastVersion, Coordinators: c.Coordinators,
+	}
+	if c.Production {
+		change.Terms = pb.Terms_TERMS_PRODUCTION.Enum()
 	}
 	if c.RecipeFrom != nil {
 		change.Edition = &controls.Edition{RecipeFrom: *c.RecipeFrom}

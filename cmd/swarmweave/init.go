@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -22,7 +23,9 @@ type initCommand struct {
 	Address      string         `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
 	Weights      string         `type:"path" help:"A safetensors file of first weights, or a folder of them, such as an export. The default is: the first trainer's."`
 	Values       uint64         `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
-	Coordinators uint32         `default:"1" help:"How many the run will have: 3 survive a failure. It begins once all of 3, or 4 of 5, have joined. With 1, no other can ever join."`
+	Coordinators uint32         `help:"How many the run will have: 3 survive a failure. It begins once all of 3, or 4 of 5, have joined. With 1, no other can join. A trial has 1 by default."`
+	Trial        bool           `xor:"terms" help:"Let a step, a receipt or an export rest on one machine. This is the default at a loopback address."`
+	Production   bool           `xor:"terms" help:"A step needs two disks, an export two computations, and you must give --coordinators. This is the default at any other address."`
 	Name         string         `default:"swarmweave" help:"The run's name."`
 	Stages       uint32         `default:"1" help:"The number of pipeline stages."`
 	GroupMin     uint32         `default:"16" help:"The fewest peers for which a stage forms another group."`
@@ -67,9 +70,14 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
+	terms := c.terms()
+	if terms == pb.Terms_TERMS_PRODUCTION && c.Coordinators == 0 {
+		return cmp.Or(ledger.CheckAddress(c.Address), fmt.Errorf("say how many coordinators this run will have: --coordinators 3 survives the loss of any one. %s "+
+			"To accept that, give --coordinators 1. If you only mean to try things out, give --trial", controls.LoneCoordinator))
+	}
 	deadline := cmp.Or(c.Deadline, new(max(2*time.Minute, 2*c.Target)))
 	settings := &pb.Settings{
-		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
+		Name: c.Name, Terms: terms, Coordinators: max(1, c.Coordinators), Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), Noise: c.Noise, EqualSlices: c.Slices == "equal",
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
@@ -80,13 +88,21 @@ func (c *initCommand) Run() error {
 	if err := c.create(settings); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Created the run. %s\nStart it with:\n  swarmweave coordinator --dir %s\n", observe.Requirement(settings), c.Dir)
+	fmt.Fprintf(os.Stderr, "Created the run. %s\n%s\nStart it with:\n  swarmweave coordinator --dir %s\n",
+		observe.Requirement(settings), observe.DescribeTerms(settings, nil).Text, c.Dir)
 	if c.Coordinators > 1 {
 		fmt.Fprintf(os.Stderr, "and each other coordinator with the TOKEN from `swarmweave invite --coordinator --dir %s`:\n"+
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
 	}
 	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave volunteer INVITE`, where INVITE is:")
 	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).print()
+}
+
+func (c *initCommand) terms() pb.Terms {
+	if c.Trial || ledger.IsLoopback(c.Address) && !c.Production {
+		return pb.Terms_TERMS_TRIAL
+	}
+	return pb.Terms_TERMS_PRODUCTION
 }
 
 func inMilliseconds(d time.Duration) uint32 {

@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger"
 )
 
@@ -18,10 +20,12 @@ type restoreCommand struct {
 	// Off by default, as the run's peers and archive cannot follow a ledger under a new key. Turn it on to try a backup while
 	// the run is live, which a real restore could stop. The gain was not measured
 	// (journal/bugs/a-trial-passes-for-a-restore.md).
-	Trial bool `help:"Only try the backup out, under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
-	// Off by default, as the restored ledger can stop the live one. There is no gain to measure. Give it if you mean to stop
-	// those coordinators before you start this one (journal/307-words-that-hold-once.md).
-	Yes bool `env:"-" help:"Restore it though the run's coordinators still answer."`
+	Trial bool `xor:"terms" help:"Only try the backup out, as a trial under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
+	// Off by default, as a stored run keeps its terms (journal/540-a-runs-terms.md). There is no gain to measure.
+	Production bool `xor:"terms" help:"Put the run into production, with --coordinators. The default is: the backup's terms."`
+	// Never a default, as the restored ledger can stop the live one, and one that has moved or is cut off cannot be seen
+	// (journal/bugs/a-restore-stops-the-live-run.md).
+	Yes bool `env:"-" help:"Give up the live ledger, and every step since the backup. Only --trial needs no such word."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -33,11 +37,21 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	if live := ledger.LiveCoordinators(ctx, c.File); len(live) > 0 && !c.Yes {
-		return fmt.Errorf("nothing was restored, as the run still answers at %s, and would lose every step since the backup. "+
-			"To try the backup out, add --trial. To give the live ledger up, stop its coordinators first, or add --yes", strings.Join(live, ", "))
+	if c.Production && c.Coordinators == 0 {
+		return errors.New("nothing was restored: --production needs --coordinators, and 3 survive the loss of any one. " + controls.LoneCoordinator)
 	}
-	err := ledger.Restore(c.File, c.Dir, c.Address, c.Coordinators)
+	if live := ledger.LiveCoordinators(ctx, c.File); len(live) > 0 {
+		fmt.Fprintf(os.Stderr, "The run still answers at %s.\n", strings.Join(live, ", "))
+	}
+	if !c.Yes {
+		return errors.New("nothing was restored, as the run would lose every step since the backup, even if it goes on elsewhere. " +
+			"To try the backup out, add --trial. To give the live ledger up, stop its coordinators, and add --yes")
+	}
+	restore := ledger.Restore
+	if c.Production {
+		restore = ledger.RestoreProduction
+	}
+	err := restore(c.File, c.Dir, c.Address, c.Coordinators)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Restored the run. Stop all its old coordinators, then:\n  swarmweave coordinator --dir %s\n"+
 			"and join any others again with --join: a run of three serves once all are there. If it began with `init --weights`,\n"+

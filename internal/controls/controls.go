@@ -27,6 +27,9 @@ type Change struct {
 	Target             *time.Duration     `json:"target_ns,omitempty"`
 	Noise              *float64           `json:"noise,omitempty"`
 	LeastVersion       *string            `json:"least_version,omitempty"`
+	Terms              *pb.Terms          `json:"terms,omitempty"`
+	// Coordinators is the number with which the organiser means to go into production.
+	Coordinators *uint32 `json:"coordinators,omitempty"`
 	// Edition is a new one, and BackTo the number of an earlier one, to come into force.
 	Edition *Edition `json:"edition,omitempty"`
 	BackTo  *uint64  `json:"back_to,omitempty"`

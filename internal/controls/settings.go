@@ -47,7 +47,7 @@ func (c Change) Fit(run *pb.Settings, old *pb.Controls) error {
 	case c.Target != nil && *c.Target > *cmp.Or(c.Deadline, new(Deadline(run, &pb.Plan{Controls: old}))):
 		return errors.New("--target must not be longer than the deadline")
 	}
-	return c.fitEdition(old)
+	return cmp.Or(c.fitTerms(run), c.fitEdition(old))
 }
 
 func (c Change) changeSettings(next *pb.Controls) {
@@ -59,6 +59,9 @@ func (c Change) changeSettings(next *pb.Controls) {
 	}
 	if c.Noise != nil {
 		next.TargetMs, next.Noise = 0, *c.Noise
+	}
+	if c.Terms != nil {
+		next.Terms = *c.Terms
 	}
 	if c.LeastVersion != nil {
 		next.LeastVersion = parseVersion(*c.LeastVersion).String()

@@ -198,6 +198,7 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
+	overview.Terms = observe.DescribeTerms(w.ledger.Settings(), w.controls(context.Background()))
 	overview.InTouch = overview.InTouch && w.rollCall.whyWaiting() == ""         // It seats nobody.
 	if hasGlanced := len(overview.Stages) > 0; hasGlanced && !overview.InTouch { // The last conductor's word is out of date.
 		for i, c := range overview.Coordinators {

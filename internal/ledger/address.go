@@ -8,7 +8,8 @@ import (
 	"strings"
 )
 
-func checkAddress(address string) error {
+// CheckAddress refuses what cannot be a coordinator's.
+func CheckAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	number, _ := strconv.Atoi(port)
 	if err != nil || host == "" || strings.ContainsAny(host, " /@?#%") || net.ParseIP(host).IsUnspecified() ||
@@ -16,6 +17,12 @@ func checkAddress(address string) error {
 		return fmt.Errorf("%q is not a coordinator's address: give --address as the HOST:PORT at which others reach it", address)
 	}
 	return nil
+}
+
+// IsLoopback reports whether only its own machine can reach a coordinator's address.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // shiftPort converts between a coordinator's address and its ledger's, which is one port higher.

@@ -152,5 +152,5 @@ func decodeReport(data []byte) (r report, err error) {
 	if err := json.Unmarshal(data, &r); err != nil {
 		return report{}, err
 	}
-	return r, checkAddress(r.Address)
+	return r, CheckAddress(r.Address)
 }

@@ -100,7 +100,7 @@ func readFolder(dir string) (*folder, error) {
 	var saved savedFolder
 	err = json.Unmarshal(data, &saved)
 	token, tokenErr := identity.ParseToken(saved.Token)
-	if err != nil || tokenErr != nil || checkAddress(saved.Address) != nil {
+	if err != nil || tokenErr != nil || CheckAddress(saved.Address) != nil {
 		return nil, fmt.Errorf("%s is damaged, and may hold the only copy of the run's key: move it to a safe place, and start the "+
 			"coordinator with --address and --join. The token is the run's own: another coordinator prints it, and a backup has it in the file `token`", f.savedPath())
 	}
@@ -127,7 +127,7 @@ func openFolder(config Config) (f *folder, err error) {
 			f.dir, f.address)
 	}
 	f.address = config.Address // It never joined under the other.
-	return f, checkAddress(f.address)
+	return f, CheckAddress(f.address)
 }
 
 // joinFolder returns the folder, new or not, of a coordinator in the token's run.
@@ -138,7 +138,7 @@ func joinFolder(config Config) (*folder, error) {
 	}
 	f, err := readFolder(config.Dir)
 	if errors.Is(err, errNotInitialised) {
-		f, err = &folder{dir: config.Dir, address: config.Address, authority: token.Authority}, checkAddress(config.Address)
+		f, err = &folder{dir: config.Dir, address: config.Address, authority: token.Authority}, CheckAddress(config.Address)
 	}
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ import (
 
 var (
 	errMadeForOne = errors.New("this run was made for one coordinator, so no other may join: create it with " +
-		"`init --coordinators 3`, or back it up and use `restore --coordinators 3`")
+		"`init --coordinators 3`, or back it up and use `restore --yes --coordinators 3`")
 	errOutgrown = errors.New("this disk is from before the other coordinators joined")
 )
 
@@ -108,7 +108,7 @@ func (rep *replica) summonFormer(ctx context.Context, server *etcdserver.EtcdSer
 }
 
 func (rep *replica) serveSummons(_ http.ResponseWriter, request *http.Request) {
-	if from := request.Header.Get(fromHeader); checkAddress(from) == nil {
+	if from := request.Header.Get(fromHeader); CheckAddress(from) == nil {
 		rep.summoner.Store(&from)
 	}
 }

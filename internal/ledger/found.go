@@ -34,19 +34,19 @@ func Init(dir, address string, settings *pb.Settings) error {
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
-func (f *folder) refound(database io.Reader, coordinators uint32, adapt func(records.Database) error) error {
+func (f *folder) refound(database io.Reader, coordinators uint32, adapt adaptation) error {
 	return f.found(database, func(d records.Database) (generation uint64, err error) {
 		generation, f.restoredFrom, err = records.Refound(d, coordinators, uint64(max(0, time.Now().UnixMilli())))
 		if generation > lastGeneration {
 			err = errors.New("this machine's clock is far in the future: set it")
 		}
-		return generation, cmp.Or(err, records.NoteFounding(d), adapt(d))
+		return generation, cmp.Or(err, records.NoteFounding(d), adapt(f, d))
 	})
 }
 
 // found fills a new folder with a database, in which it is the only member. Edit changes that, and gives its generation.
 func (f *folder) found(database io.Reader, edit func(records.Database) (uint64, error)) error {
-	if err := checkAddress(f.address); err != nil {
+	if err := CheckAddress(f.address); err != nil {
 		return err
 	}
 	if _, err := os.Stat(f.savedPath()); err == nil {

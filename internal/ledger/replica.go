@@ -117,7 +117,7 @@ func openReplica(f *folder, config Config) (*replica, error) {
 
 // listenAddress is every interface, as the address may be a router's, unless that is meant for this machine alone.
 func listenAddress(address string) string {
-	if host, port, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+	if _, port, _ := net.SplitHostPort(address); !IsLoopback(address) {
 		return ":" + port
 	}
 	return address
@@ -245,7 +245,7 @@ func (rep *replica) changeFolder(change func(*folder)) error {
 func (rep *replica) handle(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		from := request.Header.Get(fromHeader)
-		err := checkAddress(from)
+		err := CheckAddress(from)
 		if theirs := wire.ParseVersions(request.UserAgent()); !wire.Spoken.Meets(theirs) {
 			err = fmt.Errorf("%v and %v have no protocol in common: upgrade the older coordinator", wire.Spoken, theirs)
 			rep.misfit.Store(new(fmt.Errorf("%s is up, but %w", from, err)))

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/bundle"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -18,13 +20,25 @@ import (
 // Restore makes dir the folder of the first of so many coordinators of the run in a backup, or with 0 of as many as it had.
 // Invites, tokens and certificates stay valid. What was confirmed after the backup is lost, so stop all the old coordinators first.
 func Restore(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, false)
+	return restore(path, dir, address, coordinators, func(*folder, records.Database) error { return nil })
 }
 
-// RestoreTrial is Restore under a new key. So it makes a run of its own, which the backup's peers and coordinators
+// RestoreProduction is Restore, and puts the run into production.
+func RestoreProduction(path, dir, address string, coordinators uint32) error {
+	return restore(path, dir, address, coordinators, func(_ *folder, d records.Database) error {
+		return records.SetTerms(d, pb.Terms_TERMS_PRODUCTION)
+	})
+}
+
+// RestoreTrial is Restore under a new key. So it makes a trial of its own, which the backup's peers and coordinators
 // can neither reach nor be reached by.
 func RestoreTrial(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, true)
+	return restore(path, dir, address, coordinators, func(f *folder, d records.Database) error {
+		signer := f.authority.Pin()
+		f.authority, f.former = identity.NewAuthority(), nil
+		countersign := func(signed []byte) []byte { return bundle.Countersignature(signed, signer, f.authority) }
+		return errors.Join(records.PrefixBundles(d, countersign), records.SetTerms(d, pb.Terms_TERMS_TRIAL))
+	})
 }
 
 func tokenIn(archive fs.FS) (identity.Token, error) {
@@ -65,7 +79,10 @@ func LiveCoordinators(ctx context.Context, path string) []string {
 	return slices.DeleteFunc(live, func(address string) bool { return address == "" })
 }
 
-func restore(path, dir, address string, coordinators uint32, trial bool) error {
+// An adaptation changes a restored run before its folder is saved.
+type adaptation func(*folder, records.Database) error
+
+func restore(path, dir, address string, coordinators uint32, adapt adaptation) error {
 	unreadable := func(err error) error {
 		return fmt.Errorf("cannot read the backup (%w): check the path, or use another", err)
 	}
@@ -83,13 +100,7 @@ func restore(path, dir, address string, coordinators uint32, trial bool) error {
 		return unreadable(err)
 	}
 	defer database.Close()
-	f, adapt := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}, func(records.Database) error { return nil }
-	if trial {
-		f.authority, f.former = identity.NewAuthority(), nil
-		adapt = func(d records.Database) error {
-			return records.PrefixBundles(d, func(signed []byte) []byte { return bundle.Countersignature(signed, token.Authority.Pin(), f.authority) })
-		}
-	}
+	f := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}
 	if err := f.refound(database, coordinators, adapt); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ var (
 // Retire takes the vote of the stopped coordinator at address, so that majorities are counted without it. Dir is the
 // folder of any coordinator. The retired one still has the run's key: if it is ever started, it joins again.
 func Retire(ctx context.Context, dir, address string) error {
-	if checkAddress(address) != nil {
+	if CheckAddress(address) != nil {
 		return fmt.Errorf("%q is not an address: give the HOST:PORT with which the coordinator was started", address)
 	}
 	f, err := readFolder(dir)

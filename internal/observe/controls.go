@@ -71,6 +71,9 @@ func (r *Record) describeControls(before, after *pb.Plan) (changes []string) {
 	if targetMs := is.GetTargetMs(); targetMs != was.GetTargetMs() && targetMs > 0 {
 		changes = append(changes, "target "+Duration(inSeconds(targetMs)))
 	}
+	if controls.IsProduction(r.settings, is) && !controls.IsProduction(r.settings, was) {
+		changes = append(changes, "production")
+	}
 	if was.GetLeastVersion() != is.GetLeastVersion() {
 		changes = append(changes, "least version "+is.GetLeastVersion())
 	}

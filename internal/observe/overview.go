@@ -20,6 +20,7 @@ type Overview struct {
 	Step uint64 `json:"step"`
 	Plan uint64 `json:"plan"`
 
+	Terms    Terms    `json:"terms"`
 	Health   Health   `json:"health"`
 	Learning Learning `json:"learning"`
 	// InTouch says that a conductor has been seen lately.

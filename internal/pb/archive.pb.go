@@ -288,7 +288,7 @@ type ArchiveAdvice struct {
 	MakesFirst bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
 	// The ledger's records of the advice's checkpoints, but for step 0. A pipeline's come with its first stage.
 	Records []*Checkpoint `protobuf:"bytes,300,rep,name=records,proto3" json:"records,omitempty"`
-	// With the first stage: what a schedule would tell the archive's scripts.
+	// With the first stage: what a schedule would tell the archive's scripts. Its terms are the organiser's latest.
 	Settings *Settings `protobuf:"bytes,301,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Any archive's that stands.
 	Objection     *Verdict `protobuf:"bytes,740,opt,name=objection,proto3" json:"objection,omitempty"`

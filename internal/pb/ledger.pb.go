@@ -23,6 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Terms say what may rest on one machine: see package controls.
+type Terms int32
+
+const (
+	// An earlier release made the run, which behaves as a trial does.
+	Terms_TERMS_EARLIER    Terms = 0
+	Terms_TERMS_TRIAL      Terms = 1
+	Terms_TERMS_PRODUCTION Terms = 2
+)
+
+// Enum value maps for Terms.
+var (
+	Terms_name = map[int32]string{
+		0: "TERMS_EARLIER",
+		1: "TERMS_TRIAL",
+		2: "TERMS_PRODUCTION",
+	}
+	Terms_value = map[string]int32{
+		"TERMS_EARLIER":    0,
+		"TERMS_TRIAL":      1,
+		"TERMS_PRODUCTION": 2,
+	}
+)
+
+func (x Terms) Enum() *Terms {
+	p := new(Terms)
+	*p = x
+	return p
+}
+
+func (x Terms) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Terms) Descriptor() protoreflect.EnumDescriptor {
+	return file_swarmweave_v1_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (Terms) Type() protoreflect.EnumType {
+	return &file_swarmweave_v1_ledger_proto_enumTypes[0]
+}
+
+func (x Terms) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Terms.Descriptor instead.
+func (Terms) EnumDescriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{0}
+}
+
 type Controls_State int32
 
 const (
@@ -57,11 +108,11 @@ func (x Controls_State) String() string {
 }
 
 func (Controls_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[0].Descriptor()
+	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (Controls_State) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[0]
+	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
 }
 
 func (x Controls_State) Number() protoreflect.EnumNumber {
@@ -140,11 +191,11 @@ func (x Drop_Reason) String() string {
 }
 
 func (Drop_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_swarmweave_v1_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Drop_Reason) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
+	return &file_swarmweave_v1_ledger_proto_enumTypes[2]
 }
 
 func (x Drop_Reason) Number() protoreflect.EnumNumber {
@@ -180,6 +231,7 @@ type Settings struct {
 	TargetMs uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
 	// In place of a target: rounds are as short as they can be with this much squared error, over the average's squared norm.
 	Noise         float64 `protobuf:"fixed64,430,opt,name=noise,proto3" json:"noise,omitempty"`
+	Terms         Terms   `protobuf:"varint,540,opt,name=terms,proto3,enum=swarmweave.v1.Terms" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +362,13 @@ func (x *Settings) GetNoise() float64 {
 		return x.Noise
 	}
 	return 0
+}
+
+func (x *Settings) GetTerms() Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return Terms_TERMS_EARLIER
 }
 
 // A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which a member
@@ -644,7 +703,9 @@ type Controls struct {
 	// Peers of an older release end.
 	LeastVersion string `protobuf:"bytes,596,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
 	// The steps after which the last few editions began. Archives keep their checkpoints.
-	Boundaries    []uint64 `protobuf:"varint,597,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
+	Boundaries []uint64 `protobuf:"varint,597,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
+	// These replace the Settings', unless they are zero.
+	Terms         Terms `protobuf:"varint,540,opt,name=terms,proto3,enum=swarmweave.v1.Terms" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +871,13 @@ func (x *Controls) GetBoundaries() []uint64 {
 		return x.Boundaries
 	}
 	return nil
+}
+
+func (x *Controls) GetTerms() Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return Terms_TERMS_EARLIER
 }
 
 // A Plan places peers. It is in force from its first step until a newer plan's.
@@ -2553,7 +2621,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xe1\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\x8e\x04\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -2569,7 +2637,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x1b\n" +
 	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\x12\x15\n" +
-	"\x05noise\x18\xae\x03 \x01(\x01R\x05noise\"8\n" +
+	"\x05noise\x18\xae\x03 \x01(\x01R\x05noise\x12+\n" +
+	"\x05terms\x18\x9c\x04 \x01(\x0e2\x14.swarmweave.v1.TermsR\x05terms\"8\n" +
 	"\x05Range\x12\x1b\n" +
 	"\tfrom_turn\x18\x01 \x01(\rR\bfromTurn\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +
@@ -2592,7 +2661,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
 	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\x12\x0f\n" +
-	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\"\x9b\a\n" +
+	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\"\xc8\a\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2621,7 +2690,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\rleast_version\x18\xd4\x04 \x01(\tR\fleastVersion\x12\x1f\n" +
 	"\n" +
 	"boundaries\x18\xd5\x04 \x03(\x04R\n" +
-	"boundaries\"?\n" +
+	"boundaries\x12+\n" +
+	"\x05terms\x18\x9c\x04 \x01(\x0e2\x14.swarmweave.v1.TermsR\x05terms\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
@@ -2799,7 +2869,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\rpardoned_plan\x18\x04 \x01(\x04R\fpardonedPlan\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x04R\x03era\x12 \n" +
 	"\fborne_out_by\x18\x06 \x03(\tR\n" +
-	"borneOutByB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"borneOutBy*A\n" +
+	"\x05Terms\x12\x11\n" +
+	"\rTERMS_EARLIER\x10\x00\x12\x0f\n" +
+	"\vTERMS_TRIAL\x10\x01\x12\x14\n" +
+	"\x10TERMS_PRODUCTION\x10\x02B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once
@@ -2813,98 +2887,101 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_ledger_proto_rawDescData
 }
 
-var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
-	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
-	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
-	(*Settings)(nil),       // 2: swarmweave.v1.Settings
-	(*Range)(nil),          // 3: swarmweave.v1.Range
-	(*Bounds)(nil),         // 4: swarmweave.v1.Bounds
-	(*Volunteer)(nil),      // 5: swarmweave.v1.Volunteer
-	(*Edition)(nil),        // 6: swarmweave.v1.Edition
-	(*Controls)(nil),       // 7: swarmweave.v1.Controls
-	(*Plan)(nil),           // 8: swarmweave.v1.Plan
-	(*Slice)(nil),          // 9: swarmweave.v1.Slice
-	(*Drop)(nil),           // 10: swarmweave.v1.Drop
-	(*Scale)(nil),          // 11: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 12: swarmweave.v1.Receipt
-	(*Conduct)(nil),        // 13: swarmweave.v1.Conduct
-	(*Account)(nil),        // 14: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 15: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 16: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 17: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 18: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 19: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 20: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 21: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 22: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 23: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 24: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 25: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 26: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 27: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 28: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 29: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 30: swarmweave.v1.Waiver
-	(*Span)(nil),           // 31: swarmweave.v1.Span
-	(*Verdict)(nil),        // 32: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 33: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 34: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 35: swarmweave.v1.Guard
-	(*Mark)(nil),           // 36: swarmweave.v1.Mark
+	(Terms)(0),             // 0: swarmweave.v1.Terms
+	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
+	(Drop_Reason)(0),       // 2: swarmweave.v1.Drop.Reason
+	(*Settings)(nil),       // 3: swarmweave.v1.Settings
+	(*Range)(nil),          // 4: swarmweave.v1.Range
+	(*Bounds)(nil),         // 5: swarmweave.v1.Bounds
+	(*Volunteer)(nil),      // 6: swarmweave.v1.Volunteer
+	(*Edition)(nil),        // 7: swarmweave.v1.Edition
+	(*Controls)(nil),       // 8: swarmweave.v1.Controls
+	(*Plan)(nil),           // 9: swarmweave.v1.Plan
+	(*Slice)(nil),          // 10: swarmweave.v1.Slice
+	(*Drop)(nil),           // 11: swarmweave.v1.Drop
+	(*Scale)(nil),          // 12: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 13: swarmweave.v1.Receipt
+	(*Conduct)(nil),        // 14: swarmweave.v1.Conduct
+	(*Account)(nil),        // 15: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 16: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 17: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 18: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 19: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 20: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 21: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 22: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 23: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 24: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 25: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 26: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 27: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 28: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 29: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 30: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 31: swarmweave.v1.Waiver
+	(*Span)(nil),           // 32: swarmweave.v1.Span
+	(*Verdict)(nil),        // 33: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 34: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 35: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 36: swarmweave.v1.Guard
+	(*Mark)(nil),           // 37: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	27, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	28, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
-	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	29, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	30, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	31, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	31, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	31, // 8: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	32, // 9: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
-	6,  // 10: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
-	6,  // 11: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
-	6,  // 12: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
-	22, // 13: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	7,  // 14: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 15: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	23, // 16: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	9,  // 17: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	9,  // 18: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	10, // 19: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	23, // 20: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	24, // 21: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	6,  // 22: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	33, // 23: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	34, // 24: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	34, // 25: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 26: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	11, // 27: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	25, // 28: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	35, // 29: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	13, // 30: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	26, // 31: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	18, // 32: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	16, // 33: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	18, // 34: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	16, // 35: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	36, // 36: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	18, // 37: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	18, // 38: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	18, // 39: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	36, // 40: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	18, // 41: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	18, // 42: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	21, // 43: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 44: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	28, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	29, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
+	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
+	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
+	30, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	31, // 6: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	32, // 7: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	32, // 8: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	32, // 9: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	33, // 10: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	7,  // 11: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
+	7,  // 12: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
+	7,  // 13: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
+	0,  // 14: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
+	23, // 15: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	8,  // 16: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	2,  // 17: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	24, // 18: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	10, // 19: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	10, // 20: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	11, // 21: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	24, // 22: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	25, // 23: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	7,  // 24: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	34, // 25: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	35, // 26: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	35, // 27: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 28: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	12, // 29: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	26, // 30: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	36, // 31: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	14, // 32: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	27, // 33: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	19, // 34: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	17, // 35: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	19, // 36: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	17, // 37: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	37, // 38: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	19, // 39: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	19, // 40: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	19, // 41: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	37, // 42: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	19, // 43: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	19, // 44: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	22, // 45: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 46: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2927,7 +3004,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/archiver"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
@@ -33,8 +34,10 @@ type archivist struct {
 	copies   *archiver.Archive
 	stages   []*holdings
 	settings *pb.Settings
-	restored bool
-	disk     diskRecord
+	// isProduction is what the folder says, for `export`.
+	isProduction bool
+	restored     bool
+	disk         diskRecord
 	// scriptCame says that the first stage's has been at work in this life, and so has left any files for the exports.
 	scriptCame bool
 }
@@ -60,6 +63,7 @@ func kindOf(item *shelf.Item) kind {
 func (p *Peer) newArchivist() *archivist {
 	dir, _ := filepath.Abs(p.config.Dir) // it worked for the results
 	a := &archivist{Peer: p, store: archivestore.Store{Dir: dir}}
+	a.isProduction = a.store.IsProduction()
 	records, err := a.store.Checkpoints().All()
 	if a.lacksRecords = err != nil; err != nil {
 		a.log.Error("cannot read a checkpoint's record, so its files are left alone; check the archive's disk", "error", err)
@@ -191,6 +195,9 @@ func (a *archivist) heed(order *pb.Order) {
 		return
 	}
 	a.settings = cmp.Or(order.ArchiveAdvice[0].Settings, a.settings)
+	if is := controls.IsProduction(a.settings, nil); a.settings != nil && is != a.isProduction && a.noteWrite(a.store.SetProduction(is)) == nil {
+		a.isProduction = is
+	}
 	a.copies.Heed(order.ArchiveAdvice, archiver.Disk{Full: a.disk.isFailing(), Unread: a.unread.Load() > 0})
 	for _, advice := range order.ArchiveAdvice {
 		a.noteAddresses(advice.Peers)

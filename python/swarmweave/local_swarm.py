@@ -42,6 +42,7 @@ class LocalSwarm:
     """Creates a run in a temporary folder, and starts its coordinators. `close` ends and removes it all.
 
     The settings are the flags of `swarmweave init`, such as `stages=4`, `deadline="30s"` or `target="10s"`.
+    The run is a trial, unless you give `production=True`.
     """
 
     def __init__(self, values: int | None = None, *, coordinators: int = 1, **settings: Flag) -> None:

@@ -233,7 +233,7 @@ def script_with_a_lost_step(swarm_of, tmp_path):
     ada.daemon.kill()
     swarm.coordinators.pop().kill()
     shutil.rmtree(folder)
-    daemon.run("restore", backup, dir=folder, address=address)
+    daemon.run("restore", "--yes", backup, dir=folder, address=address)
     swarm._add_coordinator(0)
     assert swarm.add_peer("ada").average(-torch.ones(4)).receipt.step == 2
     return script

@@ -185,7 +185,7 @@ def restore(swarm, backup, request):
     folder, address = swarm._folder(0), swarm._get(0, swarmweave.local_swarm.OVERVIEW)["coordinators"][0]["address"]
     swarm.leader().kill()
     folder.rename(swarm.dir / "lost")
-    daemon.run("restore", backup, dir=folder, address=address)
+    daemon.run("restore", "--yes", backup, dir=folder, address=address)
     swarm.coordinators[0] = daemon.Daemon("coordinator", swarm.dir / "restored.log", {}, dir=folder)
     request.addfinalizer(swarm.coordinators[0].kill)
 

@@ -123,7 +123,7 @@ def organise(run: Run) -> str:
     (code := run.folder / "code").mkdir()
     shutil.copy(hasher.__file__, code)
     (code / "requirements.txt").write_text(f"--index-url {SITE}\nswarmweave\n")
-    run.order("init", values=hasher.VALUES, address=f"{FAR}:7300", deadline="20s")
+    run.order("init", values=hasher.VALUES, address=f"{FAR}:7300", trial=True, deadline="20s")
     run.start("coordinator", "coordinator")
     run.until("the coordinator answers", lambda: run.ask("status"))
     run.order("publish", "--by=The life script", str(code), "python", "hasher.py", f"{SITE}/data")

@@ -89,7 +89,8 @@ def organise(flags: argparse.Namespace) -> None:
     pipeline = {"stages": job.STAGES, "microbatches": flags.microbatches, "deadline": "120s"}
     pipeline["activation_bytes"] = activation_bytes(first, flags.stage.get("codec"))
     safetensors.torch.save_file(tensors, weights := OUT / "first.safetensors")
-    daemon.run("init", dir=run, address=f"{os.environ['LAB_ADDRESS']}:7300", weights=weights, **pipeline | flags.init)
+    address = f"{os.environ['LAB_ADDRESS']}:7300"
+    daemon.run("init", "--trial", dir=run, address=address, weights=weights, **pipeline | flags.init)
     coordinator = daemon.Daemon("coordinator", OUT / "coordinator.log", {}, dir=run)
     wait_for("up-*", VOLUNTEERS)
     publish("invite", lambda path: path.write_text(daemon.run("invite", dir=run)))

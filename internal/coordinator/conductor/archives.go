@@ -22,6 +22,7 @@ func (c *Conductor) orderArchive(id uint64) {
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)
 	}
 	settings := pb.ShallowCopy(c.settings)
+	settings.Terms = controls.Terms(c.settings, c.controls)
 	settings.Weights, order.ArchiveAdvice[0].Settings = nil, settings // their description may have megabytes
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{id, order}) })
 }

@@ -51,6 +51,18 @@ func pinBackup(database Database, stages uint32) error {
 	if spans == nil {
 		return nil
 	}
+	return editControls(database, func(controls *pb.Controls) {
+		controls.BackedUpBefore, controls.BackedUp, controls.BackingUp = controls.BackedUp, spans, nil
+	})
+}
+
+// SetTerms gives a restored run other terms than its backup's.
+func SetTerms(database Database, terms pb.Terms) error {
+	return editControls(database, func(controls *pb.Controls) { controls.Terms = terms })
+}
+
+// editControls writes their next version.
+func editControls(database Database, edit func(*pb.Controls)) error {
 	stored, err := database.Get(controlsKey)
 	if err != nil && !errors.Is(err, ErrNoRecord) { // a run has none until they are changed
 		return err
@@ -59,8 +71,8 @@ func pinBackup(database Database, stages uint32) error {
 	if err != nil {
 		return err
 	}
-	controls.BackedUpBefore = controls.BackedUp
-	controls.Version, controls.BackedUp, controls.BackingUp = controls.Version+1, spans, nil
+	controls.Version++
+	edit(controls)
 	encoded, err := encode(controls)
 	database.Put(controlsKey, encoded)
 	return err

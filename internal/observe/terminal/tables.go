@@ -57,6 +57,9 @@ func Run(to io.Writer, o observe.Overview) error {
 	for _, c := range o.Coordinators {
 		fmt.Fprintf(to, "Coordinator %s is %s.\n", c.Address, c.State)
 	}
+	if o.Terms.Text != "" {
+		fmt.Fprintln(to, o.Terms.Text)
+	}
 	if o.Archive != nil {
 		fmt.Fprintln(to, o.Archive.Text)
 	}

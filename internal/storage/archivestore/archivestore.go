@@ -19,6 +19,7 @@ import (
 const (
 	stagesFile      = "stages.txt"
 	independentFile = "stages.independent"
+	productionFile  = "production"
 )
 
 // A Store may be read while its archive runs.
@@ -85,6 +86,20 @@ func (s Store) SetIndependent() error {
 func (s Store) isIndependent() bool {
 	_, err := os.Stat(filepath.Join(s.Dir, independentFile))
 	return err == nil
+}
+
+// SetProduction records the run's terms, so that `export` knows them without a coordinator.
+func (s Store) SetProduction(is bool) error {
+	if is {
+		return atomicfile.Write(filepath.Join(s.Dir, productionFile), strings.NewReader(""))
+	}
+	return os.RemoveAll(filepath.Join(s.Dir, productionFile))
+}
+
+// IsProduction is controls.IsProduction, as the archive has last heard it. In doubt, it is true.
+func (s Store) IsProduction() bool {
+	_, err := os.Stat(filepath.Join(s.Dir, productionFile))
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // Stages fails if the folder is no archive's. The record has no checksum, so it is not believed against a later stage's file.

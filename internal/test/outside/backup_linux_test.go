@@ -19,7 +19,7 @@ func (s *swarm) restore(backup string, step uint64) {
 		killAll(s.coordinator)
 	}
 	s.restored, s.step = filepath.Base(testkit.Must(os.MkdirTemp(s.dir, "run-"))), step
-	s.say("restore", "--dir="+s.restored, "--address="+s.address, backup)
+	s.say("restore", "--yes", "--dir="+s.restored, "--address="+s.address, backup)
 	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir="+s.restored)
 }
 
@@ -244,7 +244,7 @@ func restoreWithout(t *testing.T, name string) (*swarm, *volunteer) {
 	ada := s.join("ada", 1)
 	s.say("backup", "--dir=run", "backup.zip")
 	killAll(ada.process, s.join(name, 2).process, s.coordinator)
-	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
+	s.say("restore", "--yes", "--dir=restored", "--address="+s.address, "backup.zip")
 	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
 	return s, s.join(name, 2)
 }

@@ -9,13 +9,15 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-func TestARestoreIsRefusedOnlyWhileTheRunAnswers(t *testing.T) {
+func TestARestoreNeedsAWordThoughTheRunIsSilent(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	s.coordinator.awaitLine(t, "msg=serving")
 	s.say("backup", "--dir=run", "backup.zip")
 	s.wantRefusal("still answers at "+s.address, "restore", "backup.zip", "--dir=one", "--address="+s.address)
 	s.say("restore", "backup.zip", "--dir=one", "--address="+s.address, "--yes")
 	s.say("restore", "backup.zip", "--dir=two", "--address="+s.address, "--trial")
+	killAll(s.coordinator) // to a restore, this is as if it had moved or were cut off
+	s.wantRefusal("add --yes", "restore", "backup.zip", "--dir=three", "--address="+s.address)
 	s.restore("backup.zip", 0)
 }
 

@@ -215,7 +215,7 @@ func (s *storm) restore() {
 		s.keepCopy(c)
 		s.putBack(c, "")
 	}
-	s.say("restore", "backup.zip", "--dir="+first.dir, "--address="+first.address, fmt.Sprint("--coordinators=", len(s.servers)))
+	s.say("restore", "--yes", "backup.zip", "--dir="+first.dir, "--address="+first.address, fmt.Sprint("--coordinators=", len(s.servers)))
 	s.keepCopy(first)
 	s.bootAll()
 }

@@ -118,7 +118,7 @@ def restore(s):
     s.run(host, "backup", backup, "--best-effort")  # these runs have no archive
 
     def go_back():
-        s.run(host, "restore", backup, "--address", f"{host.ip}:7300", "--coordinators", len(s.coordinators))
+        s.run(host, "restore", "--yes", backup, "--address", f"{host.ip}:7300", "--coordinators", len(s.coordinators))
         for coordinator in s.coordinators:
             coordinator.start()
 

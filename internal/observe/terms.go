@@ -1,0 +1,27 @@
+package observe
+
+import (
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Terms say what may rest on one machine.
+type Terms struct {
+	// Name is "production", "trial", or "earlier" for a run that has kept an earlier release's.
+	Name string `json:"name"`
+	Text string `json:"text"`
+}
+
+// DescribeTerms takes the organiser's latest controls, which may be nil.
+func DescribeTerms(run *pb.Settings, latest *pb.Controls) Terms {
+	const risk = "a step, a receipt or an export may rest on one machine. `swarmweave set --production` ends that."
+	switch terms := controls.Terms(run, latest); {
+	case terms == pb.Terms_TERMS_TRIAL:
+		return Terms{"trial", "This run is a trial: " + risk}
+	case terms == pb.Terms_TERMS_EARLIER:
+		return Terms{"earlier", "This run keeps the terms of the release that made it, which are a trial's: " + risk}
+	case run.Coordinators <= 1:
+		return Terms{"production", "This run is in production. " + controls.LoneCoordinator + " " + controls.MoreCoordinators}
+	}
+	return Terms{"production", "This run is in production."}
+}
