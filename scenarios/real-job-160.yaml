@@ -2,6 +2,7 @@
 # Sizes and rates are divided by ten, so times are true. docs/lab.md has the disk that it needs.
 name: real-job-160
 seed: 31
+scale: 10
 network:
   # Measured between cloud regions by Yuan et al., "Decentralized Training of Foundation Models in Heterogeneous
   # Environments", NeurIPS 2022. The diagonals are their assumption.

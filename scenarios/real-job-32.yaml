@@ -1,6 +1,7 @@
 # The 32 peers of real-job-160 that work, with small states. A fast one dies while a step drains, when all its microbatches have been dealt.
 name: real-job-32
 seed: 31
+scale: 10
 network:
   # Measured between cloud regions by Yuan et al., "Decentralized Training of Foundation Models in Heterogeneous
   # Environments", NeurIPS 2022. The diagonals are their assumption.

@@ -21,7 +21,9 @@ type labRunCommand struct {
 	// journal/14-measuring-the-pipeline.md.
 	Placement    string `group:"For comparison" enum:"planned,random" default:"planned" help:"planned, or random to place the peers by chance."`
 	Microbatches string `group:"For comparison" enum:"weighted,equal" default:"weighted" help:"weighted, or equal to give all peers of a stage as many."`
+	Product      string `group:"For comparison" type:"existingfile" placeholder:"FILE" help:"Run the peers, coordinators and archive of another build of swarmweave, with this one's trainers and judge."`
 
+	Scale       *float64 `group:"Instead of the scenario's" help:"How many times as large the true sizes and rates are. Only slow_share depends on it."`
 	Seed        *uint64  `group:"Instead of the scenario's" help:"The seed."`
 	MTU         *int     `group:"Instead of the scenario's" help:"The largest packet, in bytes."`
 	LossPercent *float64 `group:"Instead of the scenario's" help:"The loss on every path, each way."`
@@ -47,6 +49,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	override(&s.Seed, c.Seed)
+	override(&s.Scale, c.Scale)
 	override(&s.Network.MTU, c.MTU)
 	override(&s.Network.LossPercent, c.LossPercent)
 	override(&s.Work.TargetS, c.TargetS)
@@ -63,8 +66,9 @@ func (c labRunCommand) Run(ctx context.Context) error {
 		s.SetRounds(*c.Rounds)
 	}
 	return runLab(ctx, lab.Run{
-		Scenario: s, Out: c.Out, Handicaps: []string{"--slices", c.Slices, "--placement", c.Placement, "--sharing", c.Microbatches},
-		Machines: span.Machines{Hosts: c.Hosts, Index: c.HostIndex, Port: c.HostsPort},
+		Scenario: s, Out: c.Out, Product: c.Product,
+		Handicaps: []string{"--slices", c.Slices, "--placement", c.Placement, "--sharing", c.Microbatches},
+		Machines:  span.Machines{Hosts: c.Hosts, Index: c.HostIndex, Port: c.HostsPort},
 	})
 }
 

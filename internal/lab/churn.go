@@ -18,7 +18,7 @@ type place struct {
 
 func placeOf(h cast.Host) place { return place{h.Entry, h.Machine} }
 
-// churn kills peers at random times, and starts a spare for each.
+// churn kills or dismisses peers at random times, and starts a spare for each.
 func (d *director) churn() {
 	perS := d.Scenario.Churn.PercentPerMinute / 100 / 60 * float64(len(d.cast.JoiningAt(1)))
 	spares := map[place][]int{}
@@ -46,6 +46,9 @@ func (d *director) replaceOne(spares map[place][]int, random *rand.Rand) {
 	d.mu.Lock()
 	fault := scenario.Fault{Round: int(d.round.step), Do: scenario.Kill, Who: "churn"}
 	d.mu.Unlock()
+	if 100*random.Float64() < d.Scenario.Churn.PolitePercent {
+		fault.Do = scenario.Leave
+	}
 	for _, victim := range d.strike(cast.Strike{Fault: fault, Hit: hit}).Hit {
 		vacant := placeOf(d.cast[victim])
 		d.order(rig.Order{Verb: rig.Join, Hosts: spares[vacant][:1], Invite: d.invite})

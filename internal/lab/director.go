@@ -35,11 +35,12 @@ type director struct {
 
 	faults faults
 
-	mu      sync.Mutex
-	round   *round
-	piped   int // the latest step whose microbatches have begun
-	seen    []cast.Sighting
-	strikes cast.Strikes
+	mu       sync.Mutex
+	round    *round
+	piped    int // the latest step whose microbatches have begun
+	seen     []cast.Sighting
+	finished finished
+	strikes  cast.Strikes
 	// relieved is when the swarm last got a reason to make progress: a new round, or the end of a fault.
 	relieved time.Time
 }
@@ -47,7 +48,7 @@ type director struct {
 func newDirector(ctx context.Context, run Run, c cast.Cast, record *history.Writer) *director {
 	d := &director{
 		Run: run, cast: c, index: map[string]int{}, record: record, began: time.Now(),
-		round: newRound(0, 0), seen: make([]cast.Sighting, len(c)),
+		round: newRound(0, 0), seen: make([]cast.Sighting, len(c)), finished: finished{},
 	}
 	for i, host := range c {
 		d.index[host.Name] = i
@@ -123,6 +124,8 @@ func (d *director) observe(event history.Event) {
 		seen.Running = true
 	case history.Ready, history.HandIn:
 		seen.Stage = event.Stage
+	case history.Worked:
+		d.finished.add(event.Step, d.index[event.Name], len(event.Passes.Backward))
 	case history.Began:
 		d.reachPipeline(int(event.Step))
 	case history.Exited:

@@ -34,7 +34,8 @@ func (d *director) scheduleFaults(round int, moment scenario.Moment) {
 	for i, fault := range d.Scenario.Faults {
 		if fault.Round == round && fault.At == moment && fault.Do != scenario.Poison && d.faults.ctx.Err() == nil {
 			d.faults.unfired.Add(1)
-			d.faults.tasks.Go(func() { d.playFault(i) })
+			r := d.round
+			d.faults.tasks.Go(func() { d.playFault(i, r) })
 		}
 	}
 }
@@ -65,14 +66,19 @@ func (d *director) endFaults() {
 	d.faults.tasks.Wait()
 }
 
-// playFault takes the scenario's fault number i from its moment to its end.
-func (d *director) playFault(i int) {
+// playFault takes the scenario's fault number i from its moment, which came in the round r, to its end.
+func (d *director) playFault(i int, r *round) {
 	fault := d.Scenario.Faults[i]
-	if !wait.For(d.faults.ctx, scenario.Seconds(fault.AfterS)) {
+	var strike cast.Strike
+	if fault.At == scenario.AtUpload {
+		strike = d.fireAtUpload(i, r)
+	} else if wait.For(d.faults.ctx, scenario.Seconds(fault.AfterS)) {
+		strike = d.fire(i)
+	}
+	if strike.ID == 0 {
 		d.say("the run ended before faults[%d] could fire", i)
 		return
 	}
-	strike := d.fire(i)
 	d.faults.unfired.Add(-1)
 	if fault.ForS > 0 {
 		wait.For(d.faults.ctx, scenario.Seconds(fault.ForS))
@@ -95,21 +101,59 @@ func (d *director) poison(round int) map[int]scenario.Flaw {
 
 // fire chooses the victims of the scenario's fault number i, and strikes them.
 func (d *director) fire(i int) cast.Strike {
-	fault := d.Scenario.Faults[i]
-	targets := d.survey(fault.Who, fault.From)
-	random := rand.New(rand.NewPCG(d.Scenario.Seed, uint64(i)))
-
+	targets := d.survey(d.Scenario.Faults[i].Who, d.Scenario.Faults[i].From)
 	d.faults.turn.Lock()
 	defer d.faults.turn.Unlock()
-	strike := cast.Strike{Fault: fault, Hit: d.cast.Pick(targets[0], d.sightings(), random)}
-	if fault.From != "" {
-		others := d.sightings()
-		for _, host := range strike.Hit {
-			others[host].Running = false
+	return d.strike(d.aim(i, targets))
+}
+
+// fireAtUpload must choose its victims before its moment, which is theirs. If other faults stop them first, it chooses anew.
+// The strike has no ID if the run ends before.
+func (d *director) fireAtUpload(i int, r *round) (strike cast.Strike) {
+	fault := d.Scenario.Faults[i]
+	for strike.ID == 0 {
+		aimed := d.aim(i, d.survey(fault.Who, fault.From))
+		for !d.isUploadDue(aimed, r) {
+			if !wait.For(d.faults.ctx, 2*time.Millisecond) {
+				return strike
+			}
 		}
-		strike.From = d.cast.Pick(targets[1], others, random)
+		d.faults.turn.Lock()
+		if running := d.stillRunning(aimed.Hit); len(running) > 0 || len(aimed.Hit) == 0 {
+			aimed.Hit = running
+			strike = d.strike(aimed)
+		}
+		d.faults.turn.Unlock()
 	}
-	return d.strike(strike)
+	return strike
+}
+
+// isUploadDue is also true if there is nobody left to wait for.
+func (d *director) isUploadDue(aimed cast.Strike, r *round) bool {
+	running := d.stillRunning(aimed.Hit)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at := r.uploadBy(d.cast.Names(running))
+	return len(running) == 0 || !at.IsZero() && time.Since(at) >= scenario.Seconds(aimed.Fault.AfterS)
+}
+
+func (d *director) stillRunning(hosts []int) []int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(hosts), func(host int) bool { return !d.seen[host].Running })
+}
+
+// aim resolves the targets of the scenario's fault number i.
+func (d *director) aim(i int, targets []scenario.Target) cast.Strike {
+	random, seen := rand.New(rand.NewPCG(d.Scenario.Seed, uint64(i))), d.sightings()
+	strike := cast.Strike{Fault: d.Scenario.Faults[i], Hit: d.cast.Pick(targets[0], seen, random)}
+	if strike.Fault.From != "" {
+		for _, host := range strike.Hit {
+			seen[host].Running = false
+		}
+		strike.From = d.cast.Pick(targets[1], seen, random)
+	}
+	return strike
 }
 
 // strike records a resolved fault and applies it. The caller holds the turn.

@@ -5,6 +5,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,6 +30,8 @@ type Run struct {
 	Scenario *scenario.Scenario
 	// Out is the folder for the scenario as it was run, the history and the logs.
 	Out string
+	// Product, if set, is the swarmweave whose peers, coordinators and archive run in place of this build's.
+	Product string
 	// Handicaps are flags for `swarmweave init` that turn off a part of the system for comparison.
 	Handicaps []string
 	// Limit, if above 0, makes the round that is open after that time the last.
@@ -137,7 +140,7 @@ func (run Run) rigConfig() (rig.Config, error) {
 	}
 	config := rig.Config{
 		Scenario: run.Scenario, Cast: cast.New(run.Scenario, run.Machines.Count()),
-		Binary: binary, Logs: filepath.Join(run.Out, "logs"),
+		Binary: binary, Product: cmp.Or(run.Product, binary), Logs: filepath.Join(run.Out, "logs"),
 		Tunnels: run.Machines.Tunnels(), Machine: run.Machines.Index, Loopback: run.Loopback,
 	}
 	if err := os.MkdirAll(config.Logs, 0o750); err != nil {

@@ -38,6 +38,9 @@ func (d *director) playRounds() error {
 		}
 		stuck := d.awaitEnd()
 		ended := time.Now()
+		d.mu.Lock()
+		d.round.ended = ended
+		d.mu.Unlock()
 		d.record.Write(history.Event{Kind: history.RoundEnded, Step: uint64(step)})
 		d.order(rig.Order{Verb: rig.Tally, Step: uint64(step)})
 		meanwhile.Wait()
@@ -61,6 +64,7 @@ func (d *director) open(step int) {
 		d.markStruck(strike)
 	}
 	d.reachPipeline(step)
+	d.scheduleFaults(step, scenario.AtUpload) // each waits for its own victim
 	awaitsPlan := func(f scenario.Fault) bool { return f.Round == step && f.At == scenario.AtPlan }
 	if r := d.round; slices.ContainsFunc(d.Scenario.Faults, awaitsPlan) {
 		d.faults.tasks.Go(func() { d.awaitPlan(r) })

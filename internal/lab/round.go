@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 type round struct {
 	step   uint64
 	stages int
-	opened time.Time
+	// ended is zero until then.
+	opened, ended time.Time
+	// uploads has when each peer first handed in a gradient.
+	uploads map[string]time.Time
 
 	moments  map[scenario.Moment]bool
 	outcomes map[int]*trainer.Receipt // by stage
@@ -24,7 +28,7 @@ type round struct {
 
 func newRound(step uint64, stages int) *round {
 	return &round{
-		step: step, stages: stages, opened: time.Now(),
+		step: step, stages: stages, opened: time.Now(), uploads: map[string]time.Time{},
 		moments: map[scenario.Moment]bool{}, outcomes: map[int]*trainer.Receipt{},
 		waiting: map[string]bool{}, struck: map[string]bool{},
 	}
@@ -38,6 +42,9 @@ func (r *round) observe(event history.Event) scenario.Moment {
 	switch event.Kind {
 	case history.HandIn:
 		r.waiting[event.Name] = true
+		if event.Weight > 0 {
+			r.uploads[event.Name] = cmp.Or(r.uploads[event.Name], time.Now())
+		}
 		return r.reach(scenario.AtHandIn)
 	case history.Holding:
 		return r.reach(scenario.AtCommit)
@@ -62,7 +69,26 @@ func (r *round) reach(moment scenario.Moment) scenario.Moment {
 	return moment
 }
 
+// uploadBy is when the first of some peers handed in a gradient, or else the round's end. It is zero before both.
+func (r *round) uploadBy(names []string) time.Time {
+	first := r.ended
+	for _, name := range names {
+		if at, found := r.uploads[name]; found && (first.IsZero() || at.Before(first)) {
+			first = at
+		}
+	}
+	return first
+}
+
 func (r *round) decided() bool { return len(r.outcomes) >= r.stages }
+
+// lastDecided is the newest step that has its outcome.
+func (r *round) lastDecided() uint64 {
+	if r.decided() {
+		return r.step
+	}
+	return r.step - 1
+}
 
 // answered reports whether every member has its answer, but for those that are away or still catching up.
 func (r *round) answered(away map[string]bool) bool {

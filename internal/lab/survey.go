@@ -17,7 +17,32 @@ import (
 func (d *director) sightings() []cast.Sighting {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.Clone(d.seen)
+	seen := slices.Clone(d.seen)
+	for host, count := range d.finished.last(d.round.lastDecided()) {
+		seen[host].Finished = count
+	}
+	return seen
+}
+
+// finished counts the microbatches of each step, by host.
+type finished map[uint64]map[int]int
+
+func (f finished) add(step uint64, host, count int) {
+	if count == 0 {
+		return
+	}
+	if f[step] == nil {
+		f[step] = map[int]int{}
+	}
+	f[step][host] += count
+}
+
+// last passes over any steps that aborted before a microbatch was finished.
+func (f finished) last(decided uint64) map[int]int {
+	for decided > 0 && f[decided] == nil {
+		decided--
+	}
+	return f[decided]
 }
 
 // survey takes each who apart, and asks the swarm what is needed to resolve it.

@@ -53,9 +53,11 @@ func TestPickResolvesEveryFormAmongTheRunning(t *testing.T) {
 		seen[i].Running = host.Role != cast.Spare && host.Name != "dawdler-0"
 		switch host.Name {
 		case "dawdler-0":
-			seen[i].Share = 0.5
+			seen[i].Share, seen[i].Finished = 0.5, 9
+		case "home-1":
+			seen[i].Finished = 2
 		case "fibre-2":
-			seen[i].Share, seen[i].Stage = 0.2, 1
+			seen[i].Share, seen[i].Stage, seen[i].Finished = 0.2, 1, 3
 		case "coordinator-0":
 			seen[i].Leading = true
 		case "coordinator-2":
@@ -72,13 +74,20 @@ func TestPickResolvesEveryFormAmongTheRunning(t *testing.T) {
 	for who, want := range map[scenario.Who]string{
 		"home-2": "home-2", "dawdler-0": "", "dawdler": "dawdler-1", "any:dawdler": "dawdler-1",
 		"site:europe": "coordinator-2 fibre-0 fibre-1 fibre-2 fibre-3 fibre-4 fibre-5",
-		"stage:1":     "fibre-2", "largest-owner": "fibre-2",
+		"stage:1":     "fibre-2", "largest-owner": "fibre-2", "busiest": "fibre-2",
 		"coordinator:1": "coordinator-1", "coordinator:leader": "coordinator-2",
 		"coordinator:all": "coordinator-0 coordinator-1 coordinator-2",
 	} {
 		if got := strings.Join(pick(who), " "); got != want {
 			t.Errorf("%s is %q, want %q", who, got, want)
 		}
+	}
+	workers := map[string]bool{}
+	for seed := range uint64(20) {
+		workers[strings.Join(c.Names(c.Pick(scenario.Target{Kind: scenario.TargetWorker}, seen, rand.New(rand.NewPCG(seed, 0)))), " ")] = true
+	}
+	if len(workers) != 2 || !workers["home-1"] || !workers["fibre-2"] {
+		t.Errorf("the workers are %v", workers)
 	}
 	for who, want := range map[scenario.Who]int{"any": 1, "percent:1": 1, "percent:25": 6, "percent:100": 23} {
 		if got := pick(who); len(got) != want || !slices.Equal(got, pick(who)) {
@@ -107,6 +116,11 @@ func TestStrikesOverlap(t *testing.T) {
 	paused := cast.Strikes{}.With(strike(1, pause)).With(strike(2, pause))
 	if !paused.Without(1).Paused(host) || paused.With(strike(3, scenario.Fault{Do: scenario.Kill})).Paused(host) {
 		t.Error("a pause must outlast another's end, but not a kill")
+	}
+
+	frozen := cast.Strikes{}.With(strike(1, scenario.Fault{Do: scenario.Freeze}))
+	if !frozen.Halted(host) || frozen.Paused(host) || frozen.With(strike(2, scenario.Fault{Do: scenario.Yield})).Halted(host) {
+		t.Error("a freeze must halt only the trainer, and end with it")
 	}
 
 	cut := cast.Strikes{{Fault: scenario.Fault{Do: scenario.Cut, From: "x"}, Hit: []int{4, 5}, From: []int{host}}}

@@ -15,6 +15,8 @@ type Sighting struct {
 	// Of a peer:
 	Stage int
 	Share float64
+	// Finished counts its microbatches in the last step.
+	Finished int
 	// Of a coordinator:
 	Leading   bool
 	Connected int
@@ -32,8 +34,10 @@ func (c Cast) Pick(target scenario.Target, seen []Sighting, random *rand.Rand) [
 		return nil
 	}
 	switch target.Kind {
-	case scenario.TargetAny:
+	case scenario.TargetAny, scenario.TargetWorker:
 		return draw(hosts, 1, random)
+	case scenario.TargetBusiest:
+		return []int{slices.MaxFunc(hosts, func(a, b int) int { return seen[a].Finished - seen[b].Finished })}
 	case scenario.TargetPercent:
 		return draw(hosts, max(1, int(math.Round(float64(len(hosts))*target.Percent/100))), random)
 	case scenario.TargetLargestOwner:
@@ -57,6 +61,8 @@ func fits(target scenario.Target, index int, host Host, seen Sighting) bool {
 		return host.IsPeer() && seen.Stage == target.Index
 	case scenario.TargetAny:
 		return host.IsPeer() && (target.Name == "" || host.Entry == target.Name)
+	case scenario.TargetWorker, scenario.TargetBusiest:
+		return seen.Finished > 0
 	case scenario.TargetCoordinator:
 		return index == target.Index
 	case scenario.TargetLeader:

@@ -31,11 +31,11 @@ func (s Strike) hampers(host int) bool {
 // Strikes are those in force, oldest first.
 type Strikes []Strike
 
-// With returns the strikes in force after one more. A kill ends the pauses of those it hits.
+// With returns the strikes in force after one more. A kill ends the pauses of those it hits, and any stop their freezes.
 func (all Strikes) With(strike Strike) Strikes {
 	next := slices.Clone(all)
 	for i, earlier := range next {
-		if strike.Fault.Do == scenario.Kill && earlier.Fault.Do == scenario.Pause {
+		if strike.Fault.Do == scenario.Kill && earlier.Fault.Do == scenario.Pause || strike.Fault.Stops() && earlier.Fault.Do == scenario.Freeze {
 			next[i].Hit = Without(earlier.Hit, strike.Hit)
 		}
 	}
@@ -50,9 +50,12 @@ func (all Strikes) Without(id int) Strikes {
 // Paused reports whether the host's process is stopped.
 func (all Strikes) Paused(host int) bool { return all.any(scenario.Pause, host) }
 
-// Away reports whether the host is paused or cut off, so that nobody should wait for it.
+// Halted reports whether the host's trainer stands still, with its peer or alone.
+func (all Strikes) Halted(host int) bool { return all.Paused(host) || all.any(scenario.Freeze, host) }
+
+// Away reports whether the host is halted or cut off, so that nobody should wait for it.
 func (all Strikes) Away(host int) bool {
-	return all.Paused(host) || slices.ContainsFunc(all, func(s Strike) bool { return s.hampers(host) })
+	return all.Halted(host) || slices.ContainsFunc(all, func(s Strike) bool { return s.hampers(host) })
 }
 
 // Sound reports whether the host has the link that the scenario gave it, and can use it.

@@ -100,12 +100,14 @@ func (r *run) isEjectedBefore(name string, step uint64) bool {
 	})
 }
 
-// lapsesOf returns the faults that have a peer misbehave in a round's step, until the end of its window.
+// lapsesOf returns the faults that have a peer misbehave, or its trainer freeze, in a round's step, until the end of its window.
 func (r *round) lapsesOf(name string, window span) []*fault {
 	if startS, known := r.stepStartS[r.step]; known {
 		window.fromS = min(window.fromS, startS)
 	}
-	return slices.DeleteFunc(slices.Clone(r.faultsOn[name]), func(f *fault) bool { return f.Do != scenario.Misbehave || !f.overlaps(window) })
+	return slices.DeleteFunc(slices.Clone(r.faultsOn[name]), func(f *fault) bool {
+		return f.Do != scenario.Misbehave && f.Do != scenario.Freeze || !f.overlaps(window)
+	})
 }
 
 func (r *run) misbehaved() (all []Misconduct) {

@@ -133,7 +133,7 @@ func (r *round) restartsOf(p *part) []float64 {
 
 // tooSoonFor reports whether a peer that became able at ableS is still excused in this round.
 func (r *round) tooSoonFor(p *part, ableS float64) bool {
-	readyS := ableS + 8*r.Work.StateMB/r.linkAt(p.Peer, ableS).DownMbit
+	readyS := ableS + r.stateFetchS(r.linkAt(p.Peer, ableS).DownMbit)
 	starts := 0
 	for step := range r.step {
 		if startS := r.round(step+1, r.stage).startS; readyS < startS && startS != never {
@@ -143,7 +143,7 @@ func (r *round) tooSoonFor(p *part, ableS float64) bool {
 	return starts < startsToReturn
 }
 
-// unable reports whether its conduct, a pause, a cut or its link keeps a running peer from the round. If faults are the cause,
+// unable reports whether its conduct, a freeze, a pause, a cut or its link keeps a running peer from the round. If faults are the cause,
 // it also returns the moment at which the peer is able again.
 func (r *round) unable(p *part) (ableS []float64, _ bool) {
 	window := r.window(p)

@@ -73,7 +73,7 @@ func (r *run) runsThrough(name string, during span) bool {
 		!slices.ContainsFunc(r.faultsOn[name], func(f *fault) bool { return f.Stops() && f.overlaps(during) })
 }
 
-// away reports whether a process was stopped, paused or not on the larger side of a cut during a span.
+// away reports whether a process was stopped, paused, frozen or not on the larger side of a cut during a span.
 func (r *run) away(name string, during span) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool {
 		if !f.overlaps(during) {
@@ -83,7 +83,7 @@ func (r *run) away(name string, during span) bool {
 			side := f.side(name)
 			return side != 0 && side*f.hitSurplus <= 0
 		}
-		return (f.Stops() || f.Do == scenario.Pause) && slices.Contains(f.hit, name)
+		return (f.Stops() || f.Do == scenario.Pause || f.Do == scenario.Freeze) && slices.Contains(f.hit, name)
 	})
 }
 
@@ -93,4 +93,14 @@ func spansOf(faults []*fault) []span {
 		spans[i] = f.span
 	}
 	return spans
+}
+
+// missedFaults lists those of the real job that found nobody. Its scores would pass for those of a harder run.
+func (r *run) missedFaults() (missed []scenario.Fault) {
+	for _, f := range r.faults {
+		if r.Work.IsRealJob() && (len(f.hit) == 0 || f.From != "" && len(f.from) == 0) {
+			missed = append(missed, f.Fault)
+		}
+	}
+	return missed
 }

@@ -20,6 +20,7 @@ const (
 type Job struct {
 	StepS      Spread `json:"step_s"`
 	TokensPerS Figure `json:"tokens_per_s"`
+	Goodput
 }
 
 func (r *run) job(steps []Step) *Job {
@@ -32,7 +33,7 @@ func (r *run) job(steps []Step) *Job {
 		lengths = append(lengths, step.StepS)
 		tokens, totalS = tokens+step.Microbatches*r.Work.MicrobatchTokens, totalS+step.Time.total()
 	}
-	return &Job{StepS: spreadOf(lengths), TokensPerS: Figure(tokens) / totalS}
+	return &Job{StepS: spreadOf(lengths), TokensPerS: Figure(tokens) / totalS, Goodput: r.goodput(steps)}
 }
 
 func jobLine(j *Job) string {
@@ -40,7 +41,7 @@ func jobLine(j *Job) string {
 		return ""
 	}
 	return fmt.Sprintf("after step %d: step median %s s, p99 %s s, worst %s s; %s tokens a second\n",
-		settlingSteps, j.StepS.Median, j.StepS.P99, j.StepS.Worst, j.TokensPerS)
+		settlingSteps, j.StepS.Median, j.StepS.P99, j.StepS.Worst, j.TokensPerS) + j.line()
 }
 
 // whySpoilt is empty for a step whose time counts.
@@ -54,7 +55,7 @@ func (r *run) whySpoilt(step Step, rows []Round) string {
 	switch {
 	case slices.ContainsFunc(r.roundsOf(step.Round), (*round).isWrong):
 		return "a result is wrong"
-	case float64(step.Microbatches) < leastCounted*float64(r.Work.Microbatches):
+	case !r.hasEnough(step):
 		return "a stage counted too few microbatches"
 	case r.Work.Noise > 0 && roundError > r.Work.Noise:
 		return fmt.Sprintf("an average has an error of %.3g", roundError)
@@ -64,4 +65,8 @@ func (r *run) whySpoilt(step Step, rows []Round) string {
 		return fmt.Sprintf("a gradient on its way back has an error of %.3g", step.BackError)
 	}
 	return ""
+}
+
+func (r *run) hasEnough(step Step) bool {
+	return float64(step.Microbatches) >= leastCounted*float64(r.Work.Microbatches)
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // newJob is newPipeline as the real job. The stages begin 18 and 17 s before the hand-ins, and the last forward pass is 4 s before.
-func newJob(t *testing.T) *record {
-	r := newPipeline(t)
+func newJob(t *testing.T, changes ...func(*scenario.Scenario)) *record {
+	r := newPipeline(t, changes...)
 	r.Work.MicrobatchTokens = 1000
 	for _, e := range r.events {
 		if e.Kind == history.Worked {

@@ -69,8 +69,10 @@ func (r *run) firstWorkS(name string) float64 {
 	return never
 }
 
+func (r *run) stateFetchS(downMbit float64) float64 { return 8 * r.Work.StateMB / downMbit }
+
 func (r *run) leastFetchS(stage int, startS, downMbit float64) float64 {
-	neededS := 8 * r.Work.StateMB / downMbit
+	neededS := r.stateFetchS(downMbit)
 	for _, round := range r.rounds {
 		if round.stage == stage && round.committed() && (span{startS, startS + neededS}).holds(round.decidedS) {
 			neededS += 8 * round.resultMB() / downMbit

@@ -93,7 +93,7 @@ func (r *run) describeWork(step *Step) {
 	}
 	running := 0
 	for name := range r.peers {
-		if startS := r.stepStartS[step.Round]; workers[name] > 0 || r.runsThrough(name, span{startS, startS}) {
+		if workers[name] > 0 || r.couldWork(name, r.stepStartS[step.Round]) {
 			running++
 		}
 	}

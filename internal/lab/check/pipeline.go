@@ -101,7 +101,7 @@ func (r *round) batch() (numbers []uint64) {
 // checkBatch excuses no fault: a step that cannot have one batch must abort.
 func (r *round) checkBatch() {
 	own := r.batch()
-	if 2*len(own) < r.Work.Microbatches {
+	if 2*len(own) < r.Work.Microbatches || len(own) > r.Work.Microbatches {
 		r.violate(SplitStep, "it committed with %d of %d microbatches", len(own), r.Work.Microbatches)
 	}
 	if first := r.round(r.step, 0); first.committed() && !slices.Equal(own, first.batch()) {

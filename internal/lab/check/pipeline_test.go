@@ -12,13 +12,13 @@ import (
 const pipelineS = 20
 
 // newPipeline has two stages of five peers that each finish two microbatches. uni-0 and uni-2 are in the first.
-func newPipeline(t *testing.T) *record {
-	r := newRecord(t, nil, func(s *scenario.Scenario) {
+func newPipeline(t *testing.T, changes ...func(*scenario.Scenario)) *record {
+	r := newRecord(t, nil, append(changes, func(s *scenario.Scenario) {
 		s.Work.Stages, s.Work.Microbatches, s.Work.ComputeS = 2, 10, 5
 		for i := range s.Entries {
 			s.Entries[i].Weight = 2
 		}
-	})
+	})...)
 	for step := uint64(1); step <= uint64(r.Work.Rounds); step++ {
 		r.add(history.Event{Kind: history.RoundStarted, AtS: startS(step) - pipelineS, Step: step})
 		for i, p := range r.Peers() {

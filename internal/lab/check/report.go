@@ -32,6 +32,8 @@ type Report struct {
 	Checkpoints   []Checkpoint `json:"checkpoints,omitempty"`
 	Ejected       []Ejection   `json:"ejected"`
 	Misbehaved    []Misconduct `json:"misbehaved,omitempty"`
+	// MissedFaults found nobody.
+	MissedFaults []scenario.Fault `json:"missed_faults,omitempty"`
 }
 
 // A Household is how one competing flow fared.
@@ -148,11 +150,14 @@ type Machine struct {
 	LatePackets    uint64  `json:"late_packets"`
 }
 
-// Err is nil only if no promise was broken and every round committed.
+// Err is nil only if no promise was broken, every round committed, and no fault missed.
 func (r *Report) Err() error {
 	var errs []error
 	if n := len(r.Violations); n > 0 {
 		errs = append(errs, fmt.Errorf("%d violations, all listed in %s; the first: %s", n, ReportName, r.Violations[0]))
+	}
+	for _, f := range r.MissedFaults {
+		errs = append(errs, fmt.Errorf("the fault %s of round %d found nobody for %q, so the run was easier than its scenario; choose another who", f.Do, f.Round, f.Who))
 	}
 	open := 0
 	for _, round := range r.Rounds {

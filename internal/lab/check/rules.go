@@ -11,7 +11,7 @@ type Rule string
 // The rules. All but the last five spell out the four promises.
 const (
 	TwoOutcomes   Rule = "two-outcomes"   // one stage and step has different receipts
-	SplitStep     Rule = "split-step"     // a stage of a pipeline commits a step that another does not, or with other microbatches, or under half
+	SplitStep     Rule = "split-step"     // a stage of a pipeline commits a step that another does not, or with other microbatches, or under half, or too many
 	WrongResult   Rule = "wrong-result"   // bytes or a digest that the receipt and inputs do not give
 	MissingResult Rule = "missing-result" // an eligible member never got the average
 	CountedTwice  Rule = "counted-twice"

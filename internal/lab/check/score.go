@@ -26,7 +26,7 @@ func (r *run) report(only uint64) (*Report, error) {
 	report.Steps = r.steps(report.Rounds)
 	report.Job = r.job(report.Steps)
 	report.Links, report.Joiners, report.ArchiveBehind, report.Checkpoints = r.links(), r.joiners(), r.archiveBehind(), r.checkpoints()
-	report.Ejected, report.Misbehaved = r.ejected, r.misbehaved()
+	report.Ejected, report.Misbehaved, report.MissedFaults = r.ejected, r.misbehaved(), r.missedFaults()
 	report.Rounds = slices.DeleteFunc(report.Rounds, func(row Round) bool { return only > 0 && row.Round != only })
 	report.Costs = r.costs()
 	report.Pace = r.pace()

@@ -20,7 +20,7 @@ const (
 	// Ready is a process that has come up: Name, and for a peer its ID and Stage.
 	Ready Kind = "ready"
 	// Exited is each end of a process before the end of the run: Name, Message. One that no
-	// kill or leave explains is a crash.
+	// kill, leave or yield explains is a crash.
 	Exited Kind = "exited"
 )
 
@@ -55,7 +55,7 @@ const (
 	RoundStarted Kind = "round_started"
 	RoundEnded   Kind = "round_ended"
 	// FaultFired is written just before a fault takes effect: FaultID, Fault, Hit, and for a cut
-	// that names its other side, From. Churn's kills are faults too, with Who "churn".
+	// that names its other side, From. Churn's kills and leaves are faults too, with Who "churn".
 	FaultFired Kind = "fault_fired"
 	// FaultEnded is written when a fault is undone, or its process is started again: FaultID.
 	FaultEnded Kind = "fault_ended"

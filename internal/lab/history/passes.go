@@ -16,6 +16,9 @@ type Passes struct {
 	Stages []int    `json:"stages,omitempty"`
 	// Backward lists the microbatches that it added to its gradient.
 	Backward []uint64 `json:"backward,omitempty"`
+	// Computed is the work of all its passes, even those cut short or repeated, in microbatches: a forward pass is a third.
+	// A forward pass that it makes again for want of a graph is not in it.
+	Computed float64 `json:"computed,omitempty"`
 	// Wrong lists those that came with other bytes than the neighbouring stage makes for them, or out of turn.
 	Wrong []uint64 `json:"wrong,omitempty"`
 	// Lost lists those that its peer reported lost.

@@ -2,7 +2,6 @@ package rig
 
 import (
 	"errors"
-	"syscall"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
@@ -15,19 +14,9 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 
 	processes := r.processesOf(strike.Hit)
 	switch strike.Fault.Do {
-	case scenario.Kill:
+	case scenario.Kill, scenario.Leave, scenario.Yield:
 		for _, p := range processes {
-			p.cancel()
-			r.network.PowerOff(p.host)
-			p.signal(syscall.SIGKILL)
-			if strike.Fault.ForS == 0 && p.trainee != nil {
-				go r.discardDisk(p)
-			}
-		}
-	case scenario.Leave:
-		for _, p := range processes {
-			p.cancel()
-			p.signal(syscall.SIGTERM)
+			r.stop(p, strike.Fault)
 		}
 	case scenario.Pause:
 		for _, p := range processes {
@@ -55,7 +44,7 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 		}
 	case scenario.Misbehave: // a trainer looks up its conduct as it works
 		return r.tellLiars(strike.Hit)
-	case scenario.Slow, scenario.Poison: // a trainer looks up its speed as it works, and a NaN comes with the round's opening
+	case scenario.Slow, scenario.Freeze, scenario.Poison: // a trainer looks up its pace as it works, and a NaN comes with the round's opening
 	}
 	return err
 }
@@ -72,6 +61,10 @@ func (r *Rig) undo(strike cast.Strike) error {
 	case scenario.Kill:
 		for _, p := range r.processesOf(strike.Hit) {
 			err = errors.Join(err, r.restart(p, strike.Fault.Disk))
+		}
+	case scenario.Yield:
+		for _, p := range r.processesOf(strike.Hit) {
+			err = errors.Join(err, r.giveAgain(p))
 		}
 	case scenario.Pause:
 		for _, p := range r.processesOf(strike.Hit) {

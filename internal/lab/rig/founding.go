@@ -89,7 +89,7 @@ func (r *Rig) renewToken() error {
 // output runs a short command on the first coordinator's host.
 func (r *Rig) output(arguments ...string) (string, error) {
 	var out, problems strings.Builder
-	cmd := r.command(arguments...)
+	cmd := command(r.Product, arguments...)
 	cmd.Stdout, cmd.Stderr = &out, &problems
 	if err := r.runOn(0, cmd); err != nil {
 		return "", fmt.Errorf("swarmweave %s: %w: %s", arguments[0], err, strings.TrimSpace(problems.String()))

@@ -5,20 +5,15 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
-	"github.com/commonweal/swarmweave/internal/lab/scenario"
-	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/trainer"
 )
-
-// A backward pass takes twice as long as a forward one.
-const forwardShare = 1.0 / 3
 
 // showSpeed lets the peer time its trainer, before any plan depends on it.
 func (t *trainee) showSpeed() {
 	if t.rig.Scenario.Work.Microbatches > 0 {
 		// If this fails, the first microbatches are timed instead.
 		_ = t.client.Trial(t.ctx, t.unlessIdle(func(string, trainer.Task, []byte) []byte {
-			t.labour(time.Now(), 1)
+			t.labour(t.ctx, time.Now(), t.rig.Scenario.Work.ComputeS)
 			return nil
 		}))
 	}
@@ -30,20 +25,6 @@ func (t *trainee) unlessIdle(pass trainer.Pass) trainer.Pass {
 		return nil
 	}
 	return pass
-}
-
-// labour takes as long as a share of one microbatch does, at whatever speeds the trainee has meanwhile.
-func (t *trainee) labour(since time.Time, share float64) {
-	const glanceS = 0.1
-	for left := share * t.rig.Scenario.Work.ComputeS; left > 0 && t.ctx.Err() == nil; {
-		if t.rig.inForce().Paused(t.host) && t.awake() {
-			since = time.Now()
-		}
-		speed := t.rig.inForce().Compute(t.rig.Cast, t.host)
-		work := min(left, glanceS*speed)
-		left, since = left-work, since.Add(scenario.Seconds(work/speed))
-		wait.For(t.ctx, time.Until(since))
-	}
 }
 
 // compute does the round's microbatches, if it has any, and weighs the hand-in by them. It returns when the
@@ -93,7 +74,7 @@ func (t *trainee) beginWork(step uint64) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	s := &shift{cancel: cancel, worked: make(chan history.Event, 1)}
 	t.shifts[step] = s
-	stage := &stageModel{trainee: t, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
+	stage := &stageModel{trainee: t, request: ctx, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
 	client := t.client
 	if client.State, client.Sketch, client.Repeats = t.model.at, t.sketch(), true; client.State != nil {
 		stage.Base = &client.State.Step
@@ -101,6 +82,7 @@ func (t *trainee) beginWork(step uint64) {
 	t.errands.Go(func() {
 		defer cancel()
 		tally, err := client.Pipeline(ctx, step, t.unlessIdle(stage.pass))
+		t.device.dropGraphs(step)
 		stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
 		event := history.Event{
 			Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,

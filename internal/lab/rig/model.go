@@ -139,6 +139,9 @@ func (t *trainee) replay(reply trainer.Reply) {
 		}
 	}
 	t.rig.tell(event)
+	if reply.Result != "" {
+		t.update()
+	}
 }
 
 // apply is the optimizer's step. It returns the result's hash, or an error if the result must be asked for again.

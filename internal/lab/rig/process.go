@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
@@ -26,6 +27,7 @@ type process struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	exited  chan struct{}
+	killing sync.Once
 	trainee *trainee // nil for a coordinator and the archive
 }
 
@@ -85,7 +87,7 @@ func (r *Rig) launch(host int) (*exec.Cmd, error) {
 		return nil, err
 	}
 	defer log.Close()
-	cmd := r.command(r.arguments(host)...)
+	cmd := command(r.Product, r.arguments(host)...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", r.threads(host)))
 	if err := r.network.Start(host, cmd); err != nil {
@@ -171,8 +173,8 @@ func (r *Rig) volunteers() int {
 }
 
 // command runs swarmweave, deaf to the terminal's Ctrl-C and to settings in the lab's own environment, but for the log level.
-func (r *Rig) command(arguments ...string) *exec.Cmd {
-	cmd := exec.Command(r.Binary, arguments...) //nolint:gosec,noctx // our own binary, ended by the rig
+func command(binary string, arguments ...string) *exec.Cmd {
+	cmd := exec.Command(binary, arguments...) //nolint:gosec,noctx // the user's own binary, ended by the rig
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		return strings.HasPrefix(setting, "SWARMWEAVE_") && !strings.HasPrefix(setting, "SWARMWEAVE_LOG_LEVEL=")
 	})

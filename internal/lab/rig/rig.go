@@ -23,9 +23,10 @@ import (
 type Config struct {
 	Scenario *scenario.Scenario
 	Cast     cast.Cast
-	// Binary is the swarmweave to run, and Logs the folder for what its processes print.
-	Binary string
-	Logs   string
+	// Binary is this program, and Product the swarmweave under test, which may be another build.
+	Binary, Product string
+	// Logs is the folder for what its processes print.
+	Logs string
 	// Tunnels, if the run spans machines, has the HOST:PORT of each. This one is number Machine.
 	Tunnels []string
 	Machine int
@@ -68,7 +69,7 @@ const maxSocketPathBytes = 103
 func New(config Config) (*Rig, error) {
 	r := &Rig{Config: config, rounds: newRounds(), latest: map[int]*process{}, heals: map[int][]func(){}}
 	var err error
-	if r.sweeper, err = sweep.Start(r.command("lab", "sweep")); err != nil {
+	if r.sweeper, err = sweep.Start(command(r.Binary, "lab", "sweep")); err != nil {
 		return nil, err
 	}
 	if len(r.coordinatorSocket(len(r.Cast))) > maxSocketPathBytes {
@@ -144,7 +145,7 @@ func (r *Rig) look(ctx context.Context) Statuses {
 	trainees, strikes := r.trainees(), r.inForce()
 	answers := make([]*trainer.Status, len(trainees))
 	for i, t := range trainees {
-		if !strikes.Paused(t.host) {
+		if !strikes.Halted(t.host) {
 			asking.Go(func() { answers[i] = t.look(ctx) })
 		}
 	}

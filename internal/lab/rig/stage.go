@@ -3,6 +3,7 @@ package rig
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -18,41 +19,62 @@ var lostMark = []byte("lost")
 type stageModel struct {
 	*trainee
 	history.Passes
-	step   uint64
-	kept   map[uint64]bool // the microbatches between their two passes
-	lost   map[uint64]bool // those of them that were refused, here or earlier
-	output []byte
+	// request ends when the trainer gives the step's work up, or dies. Tasks that it has read by then take no time, and do not count.
+	request context.Context
+	step    uint64
+	kept    map[uint64]bool // the microbatches between their two passes
+	lost    map[uint64]bool // those of them that were refused, here or earlier
+	output  []byte
 }
 
 func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte {
+	m.awaitThaw(m.request)
 	began, backward := time.Now(), event == trainer.EventBackward
 	m.begin(task, backward)
 	before := history.Crossing{
 		ScenarioSeed: m.rig.Scenario.Seed, Plan: task.Plan, Step: m.step, Microbatch: task.Microbatch, Boundary: task.Stage, Backward: backward,
 	}
-	in, out, share := before, before, forwardShare
+	in, out := before, before
 	out.Boundary++
 	if backward {
-		in, out, share = out, in, 1-forwardShare
+		in, out = out, in
 	}
 	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
 	if m.lost[task.Microbatch] = backward && m.lost[task.Microbatch] || m.refuses(task, input); m.lost[task.Microbatch] {
 		m.giveUp(task)
 	} else {
-		if m.take(in, input); backward && !task.Repeat {
-			m.Backward = append(m.Backward, task.Microbatch)
-		}
+		m.take(in, input)
 		m.make(out)
 		m.mark(task, out)
-		m.labour(began, share)
+		if isDone := m.spend(began, task.Microbatch, backward); isDone && backward && !task.Repeat {
+			m.Backward = append(m.Backward, task.Microbatch)
+		}
 	}
 	m.BusyS += time.Since(began).Seconds()
 	return m.output
 }
 
+// spend takes the time of a pass, and reports whether that came to its end.
+func (m *stageModel) spend(began time.Time, microbatch uint64, backward bool) (isDone bool) {
+	work, g := m.rig.Scenario.Work, graph{m.step, microbatch}
+	share, again := forwardShare, 0.0
+	if backward {
+		share = 1 - forwardShare
+		if hadGraph := m.device.release(g); !hadGraph {
+			again = forwardShare
+		}
+	} else {
+		m.device.keep(g, work.Graphs)
+	}
+	done := m.labour(m.request, began, (share+again)*work.ComputeS)
+	m.Computed += done * share
+	return done == 1
+}
+
 func (m *stageModel) begin(task trainer.Task, backward bool) {
 	for _, microbatch := range task.Forget {
 		delete(m.kept, microbatch)
+		m.device.release(graph{m.step, microbatch})
 	}
 	if !slices.Contains(m.Plans, task.Plan) {
 		m.Plans = append(m.Plans, task.Plan)
@@ -86,6 +108,7 @@ func (m *stageModel) refuses(task trainer.Task, input []byte) bool {
 }
 
 func (m *stageModel) giveUp(task trainer.Task) {
+	m.device.release(graph{m.step, task.Microbatch})
 	if len(m.output) > 0 {
 		m.output = append(m.output[:0], lostMark...)
 	}

@@ -38,6 +38,7 @@ type trainee struct {
 	errands  sync.WaitGroup
 	done     chan struct{}
 	model    model
+	device   device
 	shifts   map[uint64]*shift // by step
 
 	mu       sync.Mutex
@@ -47,8 +48,9 @@ type trainee struct {
 func (r *Rig) newTrainee(p, previous *process) *trainee {
 	t := &trainee{
 		rig: r, host: p.host, peer: r.Cast[p.host], done: make(chan struct{}), prepared: map[uint64]*input{}, shifts: map[uint64]*shift{},
-		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName), Device: new(sync.Mutex)},
+		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName)},
 	}
+	t.client.Device = &t.device
 	t.ctx, t.cancel = context.WithCancel(p.ctx)
 	if previous != nil {
 		t.life = previous.trainee.life + 1
@@ -181,14 +183,6 @@ func (t *trainee) awaitResult(step uint64) {
 	}
 }
 
-// awake waits while the peer is paused, and reports whether the trainee is still alive.
-func (t *trainee) awake() bool {
-	for t.rig.inForce().Paused(t.host) && wait.For(t.ctx, 5*time.Millisecond) {
-		continue
-	}
-	return t.ctx.Err() == nil
-}
-
 // ask records a request, makes it, records the reply, and returns its code.
 func (t *trainee) ask(request history.Event, op string, call func(trainer.Client) (trainer.Reply, error)) string {
 	status := t.status.Load()
@@ -222,6 +216,9 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 		t.tellResult(event, err)
 	default:
 		t.recordResult(event, reply.Result)
+	}
+	if reply.Result != "" {
+		t.update()
 	}
 	return event.Code
 }

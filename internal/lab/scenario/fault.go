@@ -32,8 +32,8 @@ type Fault struct {
 	AddMs float64 `yaml:"add_ms,omitempty" json:"add_ms,omitempty"`
 }
 
-// Stops reports whether the fault ends its processes.
-func (f Fault) Stops() bool { return f.Do == Kill || f.Do == Leave }
+// Stops reports whether the fault ends its processes, or may.
+func (f Fault) Stops() bool { return f.Do == Kill || f.Do == Leave || f.Do == Yield }
 
 // LosesDisk reports whether they come back on another disk than they had.
 func (f Fault) LosesDisk() bool { return f.Disk == DiskEmpty || f.Disk == DiskOld }
@@ -68,6 +68,8 @@ const (
 	AtHandIn   Moment = "hand-in"
 	AtPipeline Moment = "pipeline"
 	AtCommit   Moment = "commit"
+	// AtUpload is when a peer that the fault has chosen hands in its gradient, or the step's end if none does.
+	AtUpload Moment = "upload"
 	// AtPlan is when the ledger first holds a plan for a later round. A round may never have that moment.
 	AtPlan Moment = "plan"
 )
@@ -89,6 +91,10 @@ const (
 	Reroute   Action = "reroute"
 	Renumber  Action = "renumber"
 	Misbehave Action = "misbehave"
+	// Freeze stops a trainer amid whatever it does, while its peer goes on.
+	Freeze Action = "freeze"
+	// Yield has the volunteer ask for the machine back, and give it again when the fault ends.
+	Yield Action = "yield"
 )
 
 // A Direction is one way of an access link. Validate turns a competing flow's empty one into Up.
@@ -148,17 +154,24 @@ const (
 	TargetLeader                            // coordinator:leader
 	TargetAllCoordinators                   // coordinator:all
 	TargetArchive                           // archive
+	TargetWorker                            // worker: any peer that finished a microbatch in the last step
+	TargetBusiest                           // busiest: the one that finished most
 )
 
 var fixedTargets = map[Who]TargetKind{
 	"any":                TargetAny,
 	"largest-owner":      TargetLargestOwner,
+	"worker":             TargetWorker,
+	"busiest":            TargetBusiest,
 	"coordinator:leader": TargetLeader,
 	"coordinator:all":    TargetAllCoordinators,
 }
 
 // Target takes who apart. It cannot fail for a fault of a valid scenario.
 func (s *Scenario) Target(who Who) (Target, error) {
+	if _, isEntry := s.Entry(string(who)); isEntry { // which may be named worker
+		return Target{Kind: TargetEntry, Name: string(who)}, nil
+	}
 	if kind, ok := fixedTargets[who]; ok {
 		return Target{Kind: kind}, nil
 	}
@@ -191,9 +204,6 @@ func (s *Scenario) Target(who Who) (Target, error) {
 }
 
 func (s *Scenario) namedTarget(name string) (Target, error) {
-	if _, ok := s.Entry(name); ok {
-		return Target{Kind: TargetEntry, Name: name}, nil
-	}
 	if name == ArchiveName && s.Archive != nil {
 		return Target{Kind: TargetArchive}, nil
 	}

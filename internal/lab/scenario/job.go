@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"math"
+	"regexp"
+	"strings"
 )
 
 // The real job is whole training steps at a real model's proportions. It has keys and scores of its own.
@@ -41,8 +43,28 @@ func (w Work) PlainActivationBytes() int {
 	return int(math.Round(w.ActivationMB*1e6)) + 4*w.ActivationValues
 }
 
+// tenths are the names under which scenarios were a tenth of their size before they could say so.
+var tenths = regexp.MustCompile(`^real-job-|^everyone-|-tenth$`)
+
+// TrueMbit is what one of the scenario's rates stands for.
+func (s *Scenario) TrueMbit(mbit float64) float64 {
+	switch {
+	case s.Scale > 0:
+		return mbit * s.Scale
+	case tenths.MatchString(s.Name) && !strings.HasSuffix(s.Name, "-true"):
+		return mbit * 10
+	}
+	return mbit
+}
+
 func (v *validator) job() {
 	w := v.Work
+	v.notNegative("scale", v.Scale)
+	v.notNegative("work.update_s", w.UpdateS)
+	if w.Graphs != nil {
+		v.notNegative("work.graphs", float64(*w.Graphs))
+		v.require(w.Microbatches > 0, "work.graphs", "needs work.microbatches above 0")
+	}
 	v.between("work.noise", w.Noise, 0, 1)
 	v.between("work.microbatch_tokens", float64(w.MicrobatchTokens), 0, 1e9)
 	v.between("work.activation_values", float64(w.ActivationValues), 0, 250e6)

@@ -14,7 +14,9 @@ import (
 type Scenario struct {
 	Name string `yaml:"name"`
 	// Seed fixes the vectors, the picks of `any`, the churn, the loss and what rough lines do.
-	Seed    uint64  `yaml:"seed"`
+	Seed uint64 `yaml:"seed"`
+	// Scale says that the true sizes and rates are so many times those written. See TrueMbit.
+	Scale   float64 `yaml:"scale,omitempty"`
 	Network Network `yaml:"network"`
 	// CoordinatorSites has one coordinator's site in each place.
 	CoordinatorSites []string `yaml:"coordinators,flow"`
@@ -106,6 +108,10 @@ type Work struct {
 	Noise float64 `yaml:"noise,omitempty"`
 	// Overlap lets a step's microbatches run while the last step is averaged.
 	Overlap bool `yaml:"overlap,omitempty"`
+	// UpdateS is how long a trainer of speed 1 does nothing else, on each result.
+	UpdateS float64 `yaml:"update_s,omitempty"`
+	// Graphs is of how many microbatches a trainer keeps the forward pass, or nil for all. It computes the others twice.
+	Graphs *int `yaml:"graphs,omitempty"`
 }
 
 // A ValueKind says what the trainers' vectors look like.
@@ -135,6 +141,8 @@ func (w Work) HardEndS() float64 { return 1.5*w.DeadlineS + 5 }
 // Churn kills peers at random, and replaces each by a new one of the same entry.
 type Churn struct {
 	PercentPerMinute float64 `yaml:"percent_per_minute"`
+	// PolitePercent of them are told to leave instead.
+	PolitePercent float64 `yaml:"polite_percent,omitempty"`
 }
 
 // Seconds turns one of a scenario's times into a duration.

@@ -123,9 +123,44 @@ func TestErrorsNameTheKey(t *testing.T) {
 		{"do: compete", "do: misbehave, with: flip", "work.state_mb"},
 		{"do: compete", "do: misbehave, with: activations", "work.activation_values"},
 		{"do: compete", "do: poison, with: flip", "faults[2].with"},
+		{"seed: 1", "scale: -1", "scale"},
+		{"rounds: 5", "rounds: 5, update_s: -1", "work.update_s"},
+		{"rounds: 5", "rounds: 5, microbatches: 9, graphs: -1", "work.graphs"},
+		{"rounds: 5", "rounds: 5, graphs: 8", "work.graphs"},
+		{"minute: 1", "minute: 1, polite_percent: 101", "churn.polite_percent"},
+		{"largest-owner", "busiest", "faults[0].who"},
+		{"do: kill, who: largest-owner", `do: yield, who: "site:tokyo"`, "faults[0].who"},
+		{"do: kill, who: largest-owner", `do: freeze, who: "coordinator:0"`, "faults[0].who"},
+		{"who: largest-owner", `at: upload, who: "coordinator:0"`, "faults[0].at"},
 	} {
 		if _, err := parse(t, strings.Replace(example, c.old, c.new, 1)); err == nil || !strings.Contains(err.Error(), c.key) {
 			t.Errorf("with %q: got %v, want an error about %s", c.new, err, c.key)
+		}
+	}
+}
+
+func TestEveryScenarioOfTheProjectLoads(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
+	if len(paths) == 0 {
+		t.Fatal("found none")
+	}
+	for _, path := range paths {
+		if _, err := scenario.Load(path); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheScaleIsSaidOrFollowsFromTheName(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		scale, want float64
+	}{
+		{"mine", 0, 2}, {"mine", 5, 10}, {"real-job-160", 0, 20}, {"real-job-160", 1, 2},
+		{"real-job-32-true", 0, 2}, {"everyone-640", 0, 20}, {"mine-tenth", 0, 20},
+	} {
+		if got := (&scenario.Scenario{Name: c.name, Scale: c.scale}).TrueMbit(2); got != c.want {
+			t.Errorf("%+v: 2 Mbit/s stand for %v", c, got)
 		}
 	}
 }

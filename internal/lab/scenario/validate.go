@@ -38,6 +38,7 @@ func (s *Scenario) Validate() error {
 	v.job()
 	v.entries()
 	v.between("churn.percent_per_minute", s.Churn.PercentPerMinute, 0, 100)
+	v.between("churn.polite_percent", s.Churn.PolitePercent, 0, 100)
 	if len(v.problems) == 0 { // what follows expands the entries, and would only echo their problems
 		v.swarm()
 		for i, f := range s.Faults {
@@ -201,11 +202,13 @@ var keysOf = map[Action][]string{
 	Reroute:   {"for_s", "add_ms"},
 	Renumber:  {},
 	Misbehave: {"for_s", "with"},
+	Freeze:    {"for_s"},
+	Yield:     {"for_s"},
 }
 
 func (v *validator) fault(key string, f Fault) {
 	v.between(key+"round", float64(f.Round), 1, float64(v.Work.Rounds))
-	v.require(f.At == AtHandIn || f.At == AtPipeline || f.At == AtCommit || f.At == AtPlan, key+"at", "must be hand-in, pipeline, commit or plan")
+	v.require(slices.Contains([]Moment{AtHandIn, AtPipeline, AtUpload, AtCommit, AtPlan}, f.At), key+"at", "must be hand-in, pipeline, upload, commit or plan")
 	v.require(f.At != AtPipeline || v.Work.Microbatches > 0, key+"at", "pipeline needs work.microbatches above 0")
 	v.notNegative(key+"after_s", f.AfterS)
 	v.notNegative(key+"for_s", f.ForS)
@@ -220,7 +223,11 @@ func (v *validator) fault(key string, f Fault) {
 	v.action(key, f)
 	hitsOrganiser := slices.Contains([]TargetKind{TargetCoordinator, TargetLeader, TargetAllCoordinators, TargetArchive}, target.Kind)
 	v.require(!hitsOrganiser || !slices.Contains([]Action{Slow, Poison, Skip, Misbehave}, f.Do), key+"who", "%s has no trainer to %s", f.Who, f.Do)
-	v.require(f.Do != Renumber || (!hitsOrganiser && target.Kind != TargetSite), key+"who", "only peers can be renumbered, and %s may be more", f.Who)
+	hitsOnlyPeers := !hitsOrganiser && target.Kind != TargetSite
+	v.require(hitsOnlyPeers || !slices.Contains([]Action{Renumber, Freeze, Yield}, f.Do), key+"who", "%s is only for peers, and %s may be more", f.Do, f.Who)
+	v.require(!hitsOrganiser || f.At != AtUpload, key+"at", "%s has no gradient to upload", f.Who)
+	hasLastStep := f.Round > 1 && v.Work.Microbatches > 0
+	v.require(hasLastStep || target.Kind != TargetWorker && target.Kind != TargetBusiest, key+"who", "%s needs an earlier round with microbatches", f.Who)
 	v.require(f.Do != Skip && f.Do != Misbehave || v.Work.StateMB > 0, key+"do", "%s needs work.state_mb above 0", f.Do)
 }
 
