@@ -28,6 +28,7 @@ import swarmweave
 from life import tiny
 from swarmweave.train import loops, settings, text, trial
 from swarmweave.train.job import Job
+from swarmweave.train.tokens import Encoder
 
 SAME, REFUSED, UNBUILT, WRONG = "same", "refused", "not built", "WRONG"
 MOST_WEIGHTS = 30_000_000
@@ -89,8 +90,8 @@ def save(family: str, folder: Path) -> Job:
     torch.manual_seed(1)  # not the job's
     AutoModelForCausalLM.from_config(config).bfloat16().save_pretrained(folder / "model")
     tiny.save_tokenizer(folder / "model")
-    (folder / "text").write_text("0123456789abcdef" * 4)  # so that all samples are alike
-    text.shard([folder / "text"], transformers.AutoTokenizer.from_pretrained(folder / "model"), folder / "data", 16, 0)
+    encoder = Encoder(transformers.AutoTokenizer.from_pretrained(folder / "model"))
+    text.shard(["0123456789abcdef" * 4], encoder, folder / "data", 16, 0)  # so that all samples are alike
     return Job(settings.Settings(str(folder / "model"), str(folder / "data"), 1, 1e-30, microbatches=1))
 
 

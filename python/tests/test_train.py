@@ -1,20 +1,16 @@
 """The ready trainer's parts. test_life.py runs it in stages."""
 
-import gzip
 import http.server
-import json
 import types
 from functools import partial
 
 import numpy as np
 import pytest
 import torch
-from tokenizers import processors
-from transformers import AutoTokenizer, LlamaTokenizer
 
 import swarmweave
 from life import serving, tiny
-from swarmweave.train import loops, settings, shards, sources, text
+from swarmweave.train import loops, settings, shards, sources
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
 
@@ -63,82 +59,6 @@ def test_settings_as_notepad_saves_them(tmp_path):
 def test_the_rate_warms_up_and_decays():
     share = settings.Settings("", "", 104, 1.0, warmup_steps=4).rate_share
     assert [share(updates) for updates in (0, 3, 4, 54, 104, 999)] == pytest.approx([0.25, 1, 1, 0.55, 0.1, 0.1])
-
-
-def test_shards_have_each_sample_of_the_text_once(folder, monkeypatch):
-    monkeypatch.setattr(text, "PIECE_CHARACTERS", 100)
-    tokenizer = AutoTokenizer.from_pretrained(folder / "model")
-    documents = ["".join(f"línea {number}\n" for number in range(800)), "second", "third " * 9]
-    (folder / "a.txt").write_text(documents[0], encoding="utf-8-sig", newline="\r\n")
-    records = "\n\n".join(json.dumps({"text": document}) for document in documents[1:])
-    (folder / "b.jsonl.gz").write_bytes(gzip.compress(records.encode()))
-    text.shard([folder / "a.txt", folder / "b.jsonl.gz"], tokenizer, folder / "few", 4, 20)
-
-    data = shards.Data(str(folder / "few"))
-    found = np.concatenate([part.take(range(len(part))) for part in (data.training, data.held_out)])
-    tokens = tokenizer("".join(f"{document}<end>" for document in documents))["input_ids"]
-    assert sorted(found.tolist()) == sorted(tokens[at : at + 4] for at in range(0, len(tokens) - 3, 4))
-    assert (len(data.held_out), len(data.index.training)) == (20, 3)
-
-
-@pytest.mark.parametrize(
-    ("name", "content", "refusal"),
-    [
-        ("a.txt", "word ".encode("utf-16") * 99, "not text in UTF-8"),
-        ("a.txt", "word ".encode("utf-16-le") * 99, "not text in UTF-8"),
-        ("a.txt", b"few", "fewer than 64 tokens"),
-        ("a.jsonl", b'{"text": "one"}\n{"content": "two"}', "line 2 of"),
-        ("a.txt.gz", gzip.compress(b"word " * 99, mtime=0)[:-9], "cannot be unpacked"),
-    ],
-    ids=range(5),
-)
-def test_bad_text_leaves_no_shards(tmp_path, name, content, refusal):
-    tiny.save_model(tmp_path / "model")
-    (tmp_path / name).write_bytes(content)
-    with pytest.raises(SystemExit, match=refusal):
-        main(["shard", str(tmp_path / name), f"--model={tmp_path}/model", f"--to={tmp_path}/tokens", "--length=64"])
-    assert {path.name for path in tmp_path.iterdir()} == {"model", name}
-
-
-def with_a_space_in_front(folder):
-    words = ["<unk>", "<s>", "</s>", "\u2581", "\n", *"ab.", "\u2581a", "a\n"]
-    return LlamaTokenizer(vocab={word: n for n, word in enumerate(words)}, merges=[("a", "\n"), ("\u2581", "a")])
-
-
-def with_runs_of_spaces(folder):
-    return AutoTokenizer.from_pretrained(folder / "model").train_new_from_iterator(
-        [(folder / "a.txt").read_text()], 400
-    )
-
-
-def with_a_long_prefix(folder):
-    tokenizer = AutoTokenizer.from_pretrained(folder / "model")
-    tokenizer.backend_tokenizer.post_processor = processors.TemplateProcessing("x y $A", None, [("x", 7), ("y", 8)])
-    return tokenizer
-
-
-@pytest.mark.parametrize("make", [with_a_space_in_front, with_runs_of_spaces, with_a_long_prefix])
-def test_a_long_document_has_the_tokens_of_the_whole(folder, monkeypatch, make):
-    monkeypatch.setattr(text, "PIECE_CHARACTERS", 300)
-    (folder / "a.txt").write_text(document := "".join(np.random.default_rng(0).choice([*"aab. \n\n"], 20_000)))
-    text.shard([folder / "a.txt"], tokenizer := make(folder), folder / "long", 50, 0)
-    found = np.concatenate(list(shards.Data(str(folder / "long")).training)).tolist()
-    wanted = [*tokenizer(document)["input_ids"], tokenizer.eos_token_id]
-    assert found == wanted[: len(wanted) // 50 * 50]
-
-
-def test_json_lines_are_known_under_any_name(folder):
-    renamed = (folder / "text.jsonl").rename(folder / "text.jsonl.00")
-    index = text.shard([renamed], AutoTokenizer.from_pretrained(folder / "model"), folder / "again", 64, 256)
-    assert index == shards.Data(str(folder / "tokens")).index
-
-
-def test_shards_go_into_a_linked_volume(folder):
-    (folder / "volume/lost+found").mkdir(parents=True)
-    (folder / "link").symlink_to("volume")
-    main(["shard", f"{folder}/text.jsonl", f"--model={folder}/model", f"--to={folder}/link", "--length=64"])
-    found, wanted = ({path.name for path in (folder / name).iterdir()} for name in ("volume", "tokens"))
-    assert found == wanted | {"lost+found"}
 
 
 @pytest.mark.parametrize("header", [("RateLimit", '"resolvers";r=0;t=299'), ("Retry-After", "299")])

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from ..errors import Error
 from . import settings
+from .forms import Form
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -24,7 +25,10 @@ def _parser() -> argparse.ArgumentParser:
         return command
 
     shard = add("shard", "Make token shards from text.")
-    shard.add_argument("files", nargs="+", type=Path, help='each is a document, or .jsonl with a "text" on each line')
+    shard.add_argument("files", nargs="+", type=Path, help="each is a document, or has them as JSON lines or a table")
+    shard.add_argument("--format", type=Form, choices=list(Form), help="of all files (default: by name and start)")
+    shard.add_argument("--column", default="text", help="the key or column that has the text (default: text)")
+    shard.add_argument("--special-tokens", action="store_true", help="read text such as </s> as that special token")
     shard.add_argument("--model", required=True, help="whose tokenizer to use: a folder, or a name on Hugging Face")
     shard.add_argument("--revision", default="main", help="the model's branch or commit there")
     shard.add_argument("--to", required=True, type=Path, help="a new folder")

@@ -10,16 +10,27 @@ from transformers.utils.logging import disable_progress_bar
 
 from ..peer import Peer
 from . import loops, organiser, text, trial
+from .documents import Reader
 from .job import Job
 from .model import fetch
+from .tokens import Encoder
 
 if not sys.stderr.isatty():
     disable_progress_bar()
 
 
 def shard(flags: argparse.Namespace) -> None:
-    tokenizer = fetch(AutoTokenizer, flags.model, revision=flags.revision)
-    index = text.shard(flags.files, tokenizer, flags.to, flags.length, flags.held_out)
+    reader = Reader(flags.format, flags.column)
+    encoder = Encoder(fetch(AutoTokenizer, flags.model, revision=flags.revision), flags.special_tokens)
+    index = text.shard(reader.read(flags.files), encoder, flags.to, flags.length, flags.held_out)
+    print(f"Read {reader.documents:,} documents.")
+    if reader.skipped:
+        print(f"Skipped {reader.skipped:,} bad records. The first: {reader.first_skipped}.")
+    if encoder.lookalikes and not flags.special_tokens:
+        print(
+            f"The text spells a special token {encoder.lookalikes.total():,} times, most often "
+            f"{encoder.lookalikes.most_common(1)[0][0]!r}. It stays text, unless you give --special-tokens."
+        )
     training, held_out = (sum(shard.samples for shard in part) for part in (index.training, index.held_out))
     print(f"Wrote {training:,} samples of {index.length} tokens, and {held_out:,} held out. The settings can pin them:")
     print(f'data_sha256 = "{index.digest()}"')

@@ -1,0 +1,81 @@
+"""Turns documents of any length into the tokens that each would have as a whole."""
+
+import collections
+import itertools
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+from .documents import Document
+
+PIECES = 256  # so many at once keep all of the tokenizer's cores busy
+
+# A piece ends where a word does, and is tokenized behind so much of what came before it.
+WORD_END, CONTEXT_CHARACTERS = re.compile(r"(?<=\w)(?=\W)"), 256
+
+
+class Piece(NamedTuple):
+    before: str  # empty at the start of a document
+    text: str
+    is_last: bool
+
+
+class Encoder:
+    """Text that spells a special token stays text, unless the corpus means those tokens."""
+
+    def __init__(self, tokenizer: Any, means_special_tokens: bool = False) -> None:
+        self.tokenizer, self._means_special_tokens = tokenizer, means_special_tokens
+        self.lookalikes: collections.Counter[str] = collections.Counter()
+        added = {number: token.content for number, token in tokenizer.added_tokens_decoder.items() if token.special}
+        self._special = added | dict(zip(tokenizer.all_special_ids, tokenizer.all_special_tokens, strict=True))
+        self._spelling = re.compile("|".join(map(re.escape, self._special.values())) or "(?!)")
+        self._special.pop(tokenizer.unk_token_id, None)  # which any text may need
+
+    def tokens(self, documents: Iterable[Document]) -> Iterator[list[int]]:
+        end = [] if self.tokenizer.eos_token_id is None else [self.tokenizer.eos_token_id]
+        marked, plain = self.tokenizer("a")["input_ids"], self._encode(["a"])[0]
+        start = list(itertools.takewhile(lambda token: token not in plain, marked[:-1] if plain else marked[:1]))
+        pieces = itertools.chain.from_iterable(map(self._pieces, documents))
+        while some := list(itertools.islice(pieces, PIECES)):
+            encoded = self._encode([piece.before + piece.text for piece in some])
+            contexts = self._encode([piece.before for piece in some])
+            for piece, tokens, context in zip(some, encoded, contexts, strict=True):
+                own = tokens[len(context) :]
+                if spelled := self._spelling.findall(piece.text):
+                    self.lookalikes.update(spelled)
+                    own = own if self._means_special_tokens else self._spelled_out(own)
+                yield (own if piece.before else start + own) + end * piece.is_last
+
+    def _encode(self, texts: list[str]) -> list[list[int]]:
+        options = {"add_special_tokens": False, "split_special_tokens": not self._means_special_tokens}
+        return list(self.tokenizer(texts, verbose=False, **options)["input_ids"])
+
+    def _spelled_out(self, tokens: list[int]) -> list[int]:
+        """A unigram model has its special tokens among its words, and finds them whatever it is told."""
+        letters = {token: list(self._special[token]) for token in self._special.keys() & set(tokens)}
+        ids = self.tokenizer.convert_tokens_to_ids
+        return [each for token in tokens for each in (ids(letters[token]) if token in letters else [token])]
+
+    def _pieces(self, document: Document) -> Iterator[Piece]:
+        if isinstance(document, str):
+            yield Piece("", document, True)
+            return
+        before, text = "", ""
+        for more in document:
+            text += more
+            if cut := self._seam(text, len(text) - len(more)):
+                yield Piece(before, text[:cut], False)
+                before, text = text[cut - CONTEXT_CHARACTERS : cut], text[cut:]
+        if text:
+            yield Piece(before, text, True)
+
+    def _seam(self, text: str, start: int) -> int | None:
+        """Finds a place to cut at, from `start` on: what follows it does not change the tokens before it."""
+        for found in WORD_END.finditer(text, max(start, CONTEXT_CHARACTERS), len(text) - CONTEXT_CHARACTERS):
+            around = text[found.start() - CONTEXT_CHARACTERS : found.start() + CONTEXT_CHARACTERS]
+            if any(mark.start() < CONTEXT_CHARACTERS < mark.end() for mark in self._spelling.finditer(around)):
+                continue
+            half, whole = self._encode([around[:CONTEXT_CHARACTERS], around])
+            if whole[: len(half)] == half:
+                return found.start()
+        return None
