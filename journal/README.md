@@ -246,3 +246,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A leap and its loss](460-a-leap-and-its-loss.md)
 - [470. Second readings, and the audit's failures](470-second-readings.md)
 - [A first run on a GPU](500-a-first-run-on-a-gpu.md)
+
+## Five rules for the last losses and wrong answers
+
+- [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)

@@ -60,7 +60,9 @@ func (c *planCommand) Run() error {
 	if err := problem.Advise(report, problem.Work.TargetS); err != nil {
 		return err
 	}
-	if problem.Foresee(report, c.Tokens); c.JSON {
+	problem.Foresee(report, c.Tokens)
+	report.Parameters = model.Parameters
+	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(report)
 	}
 	_, err = fmt.Print(report)

@@ -1,18 +1,11 @@
 package planning
 
 import (
-	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -53,54 +46,11 @@ func ReadModel(given string) (Model, error) {
 	if err != nil {
 		return Model{}, fmt.Errorf("the model is neither a size like 1.3B nor a config.json: %w", err)
 	}
-	var c config
-	if saved, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), saved); err == nil {
-		err = json.Unmarshal(saved, &c)
-	}
+	c, err := parseConfig(saved)
 	if err != nil {
-		return Model{}, fmt.Errorf("%s is not a config.json: %w", given, err)
+		return Model{}, fmt.Errorf("%s: %w", given, err)
 	}
 	return c.model()
-}
-
-type config struct {
-	Type          string  `json:"model_type"`
-	Width         float64 `json:"hidden_size"`
-	GPTWidth      float64 `json:"n_embd"`
-	Layers        float64 `json:"num_hidden_layers"`
-	GPTLayers     float64 `json:"n_layer"`
-	Inner         float64 `json:"intermediate_size"`
-	Vocabulary    float64 `json:"vocab_size"`
-	Heads         float64 `json:"num_attention_heads"`
-	KeyHeads      float64 `json:"num_key_value_heads"`
-	HeadWidth     float64 `json:"head_dim"`
-	Experts       float64 `json:"num_experts"`
-	LocalExperts  float64 `json:"num_local_experts"`
-	RoutedExperts float64 `json:"n_routed_experts"`
-	Tied          *bool   `json:"tie_word_embeddings"`
-}
-
-// The feed-forward layers of these have two matrices, and the others' three.
-var ungated = []string{"gpt2", "gpt_neox", "gptj", "gpt_bigcode", "opt", "phi", "falcon", "starcoder2"}
-
-func (c config) model() (Model, error) {
-	m := Model{Width: cmp.Or(c.Width, c.GPTWidth), Layers: cmp.Or(c.Layers, c.GPTLayers), Tied: c.Tied == nil || *c.Tied}
-	if min(m.Width, m.Layers, c.Vocabulary) < 1 || min(c.Inner, c.Heads, c.KeyHeads, c.HeadWidth) < 0 {
-		return m, errors.New("the config needs hidden_size, num_hidden_layers and vocab_size above 0, and no size below 0: or give the model's size, like 1.3B")
-	}
-	if max(c.Experts, c.LocalExperts, c.RoutedExperts) > 1 {
-		return m, errors.New("the config has experts, whose size and work it cannot count: describe the stages in a scenario file")
-	}
-	heads, matrices, embeddings := cmp.Or(c.Heads, 1), 3.0, 2.0
-	if slices.Contains(ungated, c.Type) {
-		matrices = 2
-	}
-	if m.Tied {
-		embeddings = 1
-	}
-	attention := 2 * cmp.Or(c.HeadWidth, m.Width/heads) * (heads + cmp.Or(c.KeyHeads, heads))
-	m.Parameters = m.Width * (m.Layers*(attention+matrices*cmp.Or(c.Inner, 4*m.Width)) + embeddings*c.Vocabulary)
-	return m, nil
 }
 
 // codecBits are the mean of both ways, on a real model's activations.

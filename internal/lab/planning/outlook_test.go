@@ -19,13 +19,19 @@ func TestAConfigGivesItsModelsSize(t *testing.T) {
 	for text, want := range map[string]float64{
 		`{"hidden_size": 576, "num_hidden_layers": 30, "intermediate_size": 1536, "vocab_size": 49152, "num_attention_heads": 9, "num_key_value_heads": 3}`: 135e6,
 		`{"hidden_size": 4096, "num_hidden_layers": 32, "intermediate_size": 11008, "vocab_size": 32000, "tie_word_embeddings": false}`:                     6.74e9,
+		`{"model_type": "gemma3", "text_config": {"model_type": "gemma3_text", "hidden_size": 2560, "intermediate_size": 10240, "num_hidden_layers": 34}}`:  3.88e9,
+		`{"model_type": "opt", "hidden_size": 768, "ffn_dim": 3072, "num_hidden_layers": 12, "vocab_size": 50272, "limit": [0, Infinity]}`:                  124e6,
 		"\ufeff" + `{"model_type": "gpt2", "n_embd": 768, "n_layer": 12, "vocab_size": 50257, "head_dim": null}`:                                            124e6,
 	} {
 		if m := must(readConfig(t, text)); math.Abs(m.Parameters/want-1) > 0.01 {
 			t.Errorf("%s has %g parameters, not %g", text, m.Parameters, want)
 		}
 	}
-	for _, text := range []string{"", "{}", "[]", `{"hidden_size": 8, "num_hidden_layers": 2, "vocab_size": 9, "num_experts": 8}`} {
+	const sizes = `{"hidden_size": 8, "num_hidden_layers": 2, "vocab_size": 9, `
+	for _, text := range []string{
+		"", "{}", "[]", sizes + `"intermediate_size": 8, "num_experts": 8}`, sizes + `"intermediate_size": 8, "moe_k": 6}`,
+		sizes + `"intermediate_size": 8, "model_type": "mamba"}`, sizes + `"model_type": "llama"}`, sizes + `"intermediate_size": -8}`,
+	} {
 		if _, err := readConfig(t, text); err == nil {
 			t.Errorf("%q is taken", text)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
@@ -20,7 +21,7 @@ func Sketch(links []string) (*scenario.Scenario, error) {
 		Network: scenario.Network{Sites: []string{site}, RTTMs: [][]float64{{rttMs}}, MTU: scenario.DefaultMTU},
 	}
 	for i, kind := range links {
-		match := linksPattern.FindStringSubmatch(kind)
+		match := linksPattern.FindStringSubmatch(strings.TrimSpace(kind))
 		if match == nil {
 			return nil, fmt.Errorf("cannot read the links %q: write 4x10/100 for four peers with 10 Mbit/s up and 100 down, or 4x100 for both ways, and then any @TFLOPS and :nat", kind)
 		}

@@ -15,6 +15,9 @@ func (r *Report) String() string {
 	say := func(format string, args ...any) { text.WriteString(fmt.Sprintf(format, args...) + "\n") }
 	p := r.Prediction
 
+	if r.Parameters > 0 {
+		say("The model has about %.0f million parameters.", r.Parameters/1e6)
+	}
 	say("Plan %d: a step should take %.2f s.", r.Version, p.StepS)
 	if p.BusyS > 0 {
 		say("It has %.2f s of microbatches, %.2f s to fill and drain the pipeline, and %.2f s of averaging.",

@@ -39,7 +39,7 @@ func Option() kong.Option {
 	})
 	return kong.OptionFunc(func(k *kong.Kong) error {
 		absolute, relative := kong.NamedMapper("path", pathMapper(filepath.Abs)), kong.NamedMapper("relativepath", pathMapper(asGiven))
-		return errors.Join(read.Apply(k), absolute.Apply(k), relative.Apply(k), decimals(k))
+		return errors.Join(read.Apply(k), absolute.Apply(k), relative.Apply(k), decimals(k), durations.Apply(k))
 	})
 }
 
