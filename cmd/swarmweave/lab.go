@@ -5,6 +5,7 @@ type labCommands struct {
 	Run       labRunCommand       `cmd:"" help:"Run a scenario as real processes, and judge it."`
 	Exec      labExecCommand      `cmd:"" help:"Run any command on each of a scenario's peers, behind its emulated link."`
 	Check     labCheckCommand     `cmd:"" help:"Judge a run against the four promises, and score it."`
+	Timetable labTimetableCommand `cmd:"" help:"Say where the time of a run's steps went."`
 	Soak      labSoakCommand      `cmd:"" help:"Run random faults of every kind for a while, and judge the run."`
 	Sim       labSimCommand       `cmd:"" help:"Run the protocol through made-up faults in a simulator that replays from a seed."`
 	Crowd     labCrowdCommands    `cmd:"" help:"Load real coordinators with thousands of volunteers that move no vectors."`
