@@ -72,17 +72,12 @@ func TestOnlyThoseWhoHaveCaughtUpSendHeartbeats(t *testing.T) {
 	}
 }
 
-func TestHurryingConfirmsNothing(t *testing.T) {
+func TestALeaderThatNobodyHearsConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	leader, _, term := lead(newRun(t, 3))
 	commit(t, term, 0, 1)
 	leader.server.PauseSending()
 	ctx := within(t, electionTicks*tick)
-	go func(s store) {
-		for pause(ctx, tick/5) == nil {
-			s.Hurry(ctx)
-		}
-	}(store{leader.Ledger})
 	read := make(chan error)
 	go func() { _, err := leader.Receipt(ctx, 0, 0); read <- err }()
 	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), records.ErrUnknown)

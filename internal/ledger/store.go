@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -62,19 +61,6 @@ func (s store) Insist(ctx context.Context, conditions []clientv3.Cmp, then, othe
 func (s store) Read(ctx context.Context, gets ...clientv3.Op) (records.Outcome, error) {
 	defer s.replica.watch(ctx, s.server)()
 	return s.Insist(ctx, nil, gets, nil)
-}
-
-// Hurry saves a new leader's first write a round trip. Raft sends each follower one entry, and no more until it is
-// answered. An answered heartbeat makes it send again, all that it has by then. This one acknowledges nothing.
-func (s store) Hurry(ctx context.Context) {
-	self := s.server.MemberID()
-	for _, voter := range votersAmong(s.server.Cluster().Members()) {
-		if voter != self {
-			// It names no election term, because etcd tells only that of the last entry that it has applied.
-			answer := &raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: new(uint64(voter)), To: new(uint64(self))}
-			_ = s.server.Process(ctx, answer) // Without it, the write is only slower.
-		}
-	}
 }
 
 func (s store) Watch(ctx context.Context, prefix string, fromRevision int64, written func(value []byte)) {

@@ -47,8 +47,6 @@ type Store interface {
 	Watch(ctx context.Context, prefix string, fromRevision int64, written func(value []byte))
 	// Leads says whether this coordinator is the leader.
 	Leads() bool
-	// Hurry speeds up a new leader's first write.
-	Hurry(ctx context.Context)
 }
 
 // An Outcome is what a transaction did.

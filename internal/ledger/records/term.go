@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -41,8 +40,6 @@ func (b *Book) Claim(ctx context.Context) (*Term, error) {
 	if err != nil {
 		return nil, err
 	}
-	const proposedWithin = 10 * time.Millisecond // By then, raft has the claim.
-	defer time.AfterFunc(proposedWithin, func() { b.store.Hurry(ctx) }).Stop()
 	for epoch := numberIn(guess.Value(0)); ; {
 		if !b.store.Leads() {
 			return nil, ErrDeposed
