@@ -78,7 +78,7 @@ func (e *Excerpts) write(r reader) *pb.Schedule {
 		return picked
 	}
 	m.Slices, m.Mirrors = pick(m.Slices, e.owned[r.owner]), pick(m.Mirrors, nil)
-	m.Seats, m.Seal, m.Excerpt = nil, nil, &pb.Schedule_Excerpt{Groups: groups, Whole: e.whole.whole}
+	m.Seats, m.Excerpt = nil, &pb.Schedule_Excerpt{Groups: groups, Whole: e.whole.whole}
 	for i, seat := range e.whole.Seats {
 		if listed.Has(i) || slices.Contains(groups, seat.Group) {
 			m.Seats, m.Excerpt.Places = append(m.Seats, seat), append(m.Excerpt.Places, uint32(i))

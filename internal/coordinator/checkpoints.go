@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -72,20 +71,10 @@ func (c *Coordinator) isLive(ctx context.Context) (isLive bool) {
 	return isLive && c.controls(ctx).GetState() == pb.Controls_STATE_RUNNING
 }
 
-// name seals a checkpoint and stores it, and only then lets the conductor tell anybody.
+// name stores a checkpoint, and only then lets the conductor tell anybody.
 func (c *Coordinator) name(t *term, record *pb.Checkpoint) {
 	record = proto.CloneOf(record)
-	write := func(ctx context.Context) error {
-		kept, err := c.ledger.Recipe(ctx)
-		if err != nil {
-			return err
-		}
-		record.Recipe, record.Seal = recipe.Digest(kept), nil
-		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(record) // what fails here cannot be stored either
-		record.Seal = c.authority.Seal(encoded)
-		return t.ledger.StoreCheckpoint(ctx, record)
-	}
-	if c.store(t, write) {
+	if c.store(t, func(ctx context.Context) error { return t.ledger.StoreCheckpoint(ctx, record) }) {
 		c.log.Info("checkpoint", "stage", record.Files[0].Stage, "step", record.Step, "basis", registrar.Weakest(record), "settled", record.Settled)
 		c.drive(t, func(now time.Time) { t.conductor.Named(now, record) })
 	}

@@ -114,7 +114,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
-	c.unpacking = make(chan struct{}, 1)
+	c.unpacking, c.scribe.Authority = make(chan struct{}, 1), c.authority
 	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err

@@ -4,14 +4,13 @@ import (
 	"crypto/hmac"
 	"math"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // sanitize strikes from a report what the door cannot judge by its form alone. A peer's address goes into
-// every schedule, and is dialled by all. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
+// every schedule, and is dialled by all.
 func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if from.name != identity.ArchiveName {
 		report.Archive = nil // its word would pass for the organiser's
@@ -34,20 +33,16 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 			save.Snapshot.ResultBits = 0
 		}
 	}
-	if schedule := report.Hello.GetSchedule(); schedule != nil {
-		shown := schedule.Seal
-		schedule.Seal = nil
-		if c.seal(schedule); !hmac.Equal(shown, schedule.Seal) {
-			c.log.Warn("a peer shows a schedule that no coordinator made", "peer", identity.FormatID(from.id))
-			report.Hello.Schedule = nil
-		}
-	}
 }
 
-// seal marks a schedule, unless it has a mark.
-func (c *Coordinator) seal(schedule *pb.Schedule) {
-	if schedule != nil && schedule.Seal == nil {
-		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(schedule) // what fails here cannot be sent either
-		schedule.Seal = c.authority.Seal(encoded)
+// openSchedule keeps of a hello's schedule only what a coordinator has sealed. It tells a new conductor who is dropped,
+// and what others have handed in.
+func (c *Coordinator) openSchedule(from *session, report *pb.Report) {
+	if shown := report.Hello.GetSchedule(); shown != nil {
+		opened, err := control.OpenSchedule(c.authority, shown.Sealed)
+		if err != nil {
+			c.log.Warn("a peer shows a schedule that no coordinator made", "peer", identity.FormatID(from.id))
+		}
+		report.Hello.Schedule = opened
 	}
 }

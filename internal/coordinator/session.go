@@ -134,6 +134,7 @@ func (c *Coordinator) listen(ctx context.Context, s *session, stream pb.Coordina
 func (c *Coordinator) hear(s *session, report *pb.Report) bool {
 	t := c.term.Load()
 	if t != nil && c.sharesHistory(t, s, report) {
+		c.openSchedule(s, report)
 		select {
 		case t.reports <- incomingReport{s, report}:
 		case <-t.ctx.Done():

@@ -205,9 +205,6 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	}
 	event(c.clock())
 	out := t.conductor.Drain()
-	for _, schedule := range out.Schedules {
-		c.seal(schedule)
-	}
 	for _, dispatch := range out.Orders {
 		if r := t.routes[dispatch.To]; r.session != nil {
 			c.sealReceipt(dispatch.Order.Receipt)

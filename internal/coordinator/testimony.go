@@ -103,7 +103,7 @@ func whyOld(lacks *pb.Testimony) string {
 		"on its newest folder. If that is gone for good, start it once with --force, which gives up all that this ledger lacks.", what)
 }
 
-// sealOf begins with a byte that no message does, so that no schedule's seal can pass for it.
+// sealOf begins with a word of its own, so that no other seal can pass for it.
 func (c *Coordinator) sealOf(t *pb.Testimony) []byte {
 	const sealBytes = 16
 	sealed := []byte("\x00testimony")

@@ -100,12 +100,9 @@ type Checkpoint struct {
 	Step  uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	// In order of stage.
 	Files []*Checkpoint_File `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	// A hash of the run's recipe. It is empty if the run has none.
-	Recipe []byte `protobuf:"bytes,3,opt,name=recipe,proto3" json:"recipe,omitempty"`
 	// Anybody may load it, and it permits deletions. One that rests on a single machine is not settled at first:
 	// it serves exports and that machine, and gives way to a better one of its step.
-	Settled       bool   `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	Seal          []byte `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	Settled       bool `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,25 +151,11 @@ func (x *Checkpoint) GetFiles() []*Checkpoint_File {
 	return nil
 }
 
-func (x *Checkpoint) GetRecipe() []byte {
-	if x != nil {
-		return x.Recipe
-	}
-	return nil
-}
-
 func (x *Checkpoint) GetSettled() bool {
 	if x != nil {
 		return x.Settled
 	}
 	return false
-}
-
-func (x *Checkpoint) GetSeal() []byte {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
 }
 
 type CheckpointsRequest struct {
@@ -520,14 +503,12 @@ var File_swarmweave_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xed\x05\n" +
+	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xcd\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x124\n" +
-	"\x05files\x18\x02 \x03(\v2\x1e.swarmweave.v1.Checkpoint.FileR\x05files\x12\x16\n" +
-	"\x06recipe\x18\x03 \x01(\fR\x06recipe\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\bR\asettled\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\x1a.\n" +
+	"\x05files\x18\x02 \x03(\v2\x1e.swarmweave.v1.Checkpoint.FileR\x05files\x12\x18\n" +
+	"\asettled\x18\x04 \x01(\bR\asettled\x1a.\n" +
 	"\bComputer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x1a\xfb\x02\n" +
@@ -554,7 +535,7 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\fBASIS_SINGLE\x10\x05\x12\x0e\n" +
 	"\n" +
 	"BASIS_ONCE\x10\x06\x12\x12\n" +
-	"\x0eBASIS_ACCEPTED\x10\a\"1\n" +
+	"\x0eBASIS_ACCEPTED\x10\aJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"1\n" +
 	"\x12CheckpointsRequest\x12\x1b\n" +
 	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"\x86\x02\n" +
 	"\vCheckpoints\x12;\n" +

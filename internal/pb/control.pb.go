@@ -702,8 +702,8 @@ type Schedule struct {
 	Edition            *Edition       `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
 	// Another edition is coming, so trainers have nothing to do but the last step's checkpoint.
 	Changing bool `protobuf:"varint,591,opt,name=changing,proto3" json:"changing,omitempty"`
-	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
-	Seal   []byte  `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Only at a peer: the bytes that it was sent, which end in their MAC. It shows a later conductor these and no other field.
+	Sealed []byte  `protobuf:"bytes,540,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// The vectors are gradients, so peers report Measures.
 	Guarded bool `protobuf:"varint,210,opt,name=guarded,proto3" json:"guarded,omitempty"`
@@ -859,9 +859,9 @@ func (x *Schedule) GetChanging() bool {
 	return false
 }
 
-func (x *Schedule) GetSeal() []byte {
+func (x *Schedule) GetSealed() []byte {
 	if x != nil {
-		return x.Seal
+		return x.Sealed
 	}
 	return nil
 }
@@ -3353,7 +3353,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xe0\b\n" +
+	"patienceMs\"\xeb\b\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3372,8 +3372,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x121\n" +
 	"\x14learning_rate_factor\x18\xd7\x06 \x01(\x01R\x12learningRateFactor\x121\n" +
 	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12\x1b\n" +
-	"\bchanging\x18\xcf\x04 \x01(\bR\bchanging\x12\x12\n" +
-	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
+	"\bchanging\x18\xcf\x04 \x01(\bR\bchanging\x12\x17\n" +
+	"\x06sealed\x18\x9c\x04 \x01(\fR\x06sealed\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x19\n" +
 	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
@@ -3393,7 +3393,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\x06R\n" +
 	"membership\x12\x18\n" +
 	"\acodings\x18\x04 \x01(\x06R\acodings\x122\n" +
-	"\x05spans\x18\x05 \x03(\v2\x1c.swarmweave.v1.Schedule.SpanR\x05spans\"\xdf\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x1c.swarmweave.v1.Schedule.SpanR\x05spansJ\x04\b(\x10)\"\xdf\x03\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +

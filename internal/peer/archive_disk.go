@@ -176,9 +176,7 @@ func (a *archivist) scrubRecords(records []*pb.Checkpoint) {
 		return held[r.History] || int(r.Stage) >= len(stages) || stages[r.Stage].shelf.Receipt(r.Step).GetHistory() == r.History
 	})
 	a.mu.Unlock()
-	for _, receipt := range spare {
-		a.store.Receipts().Remove(receipt)
-	}
+	a.store.Receipts().Remove(spare...)
 }
 
 // countDamage goes by the folder, so that a warning outlasts a restart, and ends when somebody has cleared the files.

@@ -1,7 +1,6 @@
 package recipe_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -29,7 +28,9 @@ func TestARecipeIsTheSameAfterPackingAndStoring(t *testing.T) {
 		packed := testkit.Must(recipe.Pack(plain))
 		unpacked := testkit.Must(recipe.Unpack(packed, nil, door.Shared()))
 		stored := testkit.Must(recipe.Unpack(recipe.Stow(unpacked), nil, recipe.Trusting))
-		if !bytes.Equal(recipe.Digest(stored), recipe.Digest(plain)) || proto.Size(recipe.Stow(unpacked)) > 200_000 {
+		bare := proto.CloneOf(stored)
+		bare.Stages[0].PackedTensors = nil
+		if !proto.Equal(bare, plain) || proto.Size(recipe.Stow(unpacked)) > 200_000 {
 			t.Errorf("%d tensors have changed, or take %d bytes", count, proto.Size(recipe.Stow(unpacked)))
 		}
 		if size := testkit.Must(recipe.BytesToUnpack(packed, stored)); size != 0 {

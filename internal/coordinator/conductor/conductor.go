@@ -62,7 +62,7 @@ type Dispatch struct {
 
 // Output is what the conductor wants done.
 type Output struct {
-	// Schedules have just been announced. They are to be sealed before any order goes out.
+	// Schedules have just been announced.
 	Schedules []*pb.Schedule
 	Orders    []Dispatch
 	// Withdrawn are stages whose verdicts no longer wait in the barrier. Heed them before Receipts.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -27,7 +28,7 @@ type Record interface {
 	GetStep() uint64
 }
 
-// Checkpoints has the ledger's sealed records of the states. They stay here when their files are set aside.
+// Checkpoints has the ledger's records of the states. They stay here when their files are set aside.
 func (s Store) Checkpoints() Drawer[*pb.Checkpoint] {
 	return Drawer[*pb.Checkpoint]{filepath.Join(s.Dir, "checkpoint-records"), func() *pb.Checkpoint { return &pb.Checkpoint{} }}
 }
@@ -68,26 +69,41 @@ func (d Drawer[R]) encode(record R) (path string, encoded []byte) {
 
 // Put returns once a record would survive a loss of power. It writes only if the drawer has no sound copy.
 func (d Drawer[R]) Put(record R) error {
-	path, encoded := d.encode(record)
-	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, encoded) {
+	if len(d.copiesOf(record)) > 0 {
 		return nil
 	}
 	if err := os.MkdirAll(d.dir, 0o700); err != nil {
 		return err
 	}
+	path, encoded := d.encode(record)
 	return errors.Join(atomicfile.Write(path, bytes.NewReader(encoded)), atomicfile.SyncDir(filepath.Dir(d.dir)))
 }
 
-// Jot is Put without a sync, for what the ledger has too.
+// Jot is Put without a sync or a search, for what the ledger has too.
 func (d Drawer[R]) Jot(record R) error {
 	path, encoded := d.encode(record)
 	return errors.Join(os.MkdirAll(d.dir, 0o700), os.WriteFile(path, encoded, 0o600))
 }
 
-// Remove deletes a record. One that stays only takes room.
-func (d Drawer[R]) Remove(record R) {
-	path, _ := d.encode(record)
-	_ = os.Remove(path)
+// Remove deletes records. One that stays only takes room.
+func (d Drawer[R]) Remove(records ...R) {
+	for _, path := range d.copiesOf(records...) {
+		_ = os.Remove(path)
+	}
+}
+
+// copiesOf finds records by what they say. Another release may have encoded them otherwise, and so under other names.
+func (d Drawer[R]) copiesOf(records ...R) (paths []string) {
+	byStep := map[uint64][]R{}
+	for _, record := range records {
+		byStep[record.GetStep()] = append(byStep[record.GetStep()], record)
+	}
+	_ = d.each(func(step uint64) bool { return byStep[step] != nil }, func(path string, found R) { // a damaged one is no copy
+		if slices.ContainsFunc(byStep[found.GetStep()], func(record R) bool { return proto.Equal(record, found) }) {
+			paths = append(paths, path)
+		}
+	})
+	return paths
 }
 
 // All returns the sound records. The error names those that are damaged, or cannot be read.
@@ -95,13 +111,19 @@ func (d Drawer[R]) All() ([]R, error) { return d.Since(0) }
 
 // Since is All for the records of a step and later ones.
 func (d Drawer[R]) Since(first uint64) (records []R, flaws error) {
+	flaws = d.each(func(step uint64) bool { return step >= first }, func(_ string, record R) { records = append(records, record) })
+	return records, flaws
+}
+
+// each visits the sound records of some steps. A name is checked against the file's own bytes.
+func (d Drawer[R]) each(isWanted func(step uint64) bool, visit func(path string, record R)) (flaws error) {
 	entries, err := os.ReadDir(d.dir)
 	if !errors.Is(err, os.ErrNotExist) {
 		flaws = err
 	}
 	for _, entry := range entries {
 		var step uint64
-		if _, err := fmt.Sscanf(entry.Name(), recordPrefix+"%d", &step); err != nil || step < first || !strings.HasSuffix(entry.Name(), ".pb") {
+		if _, err := fmt.Sscanf(entry.Name(), recordPrefix+"%d", &step); err != nil || !isWanted(step) || !strings.HasSuffix(entry.Name(), ".pb") {
 			continue
 		}
 		path, record := filepath.Join(d.dir, entry.Name()), d.blank()
@@ -112,10 +134,10 @@ func (d Drawer[R]) Since(first uint64) (records []R, flaws error) {
 		case !strings.HasSuffix(path, endingOf(encoded)) || proto.Unmarshal(encoded, record) != nil:
 			flaws = errors.Join(flaws, fmt.Errorf("%s is damaged", path))
 		default:
-			records = append(records, record)
+			visit(path, record)
 		}
 	}
-	return records, flaws
+	return flaws
 }
 
 func (s Store) footingPath(stage uint32) string {

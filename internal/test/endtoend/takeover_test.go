@@ -46,6 +46,9 @@ func TestAfterTheCloseALeadersDeathChangesNothing(t *testing.T) {
 		t.Fatalf("the membership has changed: %+v\nThe first leader logged:\n%s", receipt, testkit.Must(os.ReadFile(log.Name())))
 	}
 	s.wantResult(last.reply, receipt, encode(weightedMean(counted).gradient))
+	if s.countLines("a schedule that no coordinator made") > 0 {
+		t.Error("the successor does not believe the schedules that the peers hand back")
+	}
 }
 
 func TestAReceiptNamesASeatThatNoLeaderHasHeardSinceItWasPlaced(t *testing.T) {

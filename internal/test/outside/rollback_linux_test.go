@@ -37,9 +37,9 @@ func TestAStoppedRunRollsBackWithOnlyItsArchiveThere(t *testing.T) {
 		t.Errorf("the checkpoints are %v, and of those %v are held", all, held)
 	}
 	asker := &siege{swarm: s, pin: testkit.Must(identity.ParseInvite(s.invite)).Pin}
-	sealed := testkit.Must(asker.call(asker.enrol("eve").DialCoordinator()).ReadCheckpoints(s.ctx, &pb.CheckpointsRequest{FromStep: 4})).Checkpoints
-	if len(sealed) != 1 || sealed[0].Step != 4 || len(sealed[0].Seal) == 0 || len(sealed[0].Recipe) == 0 {
-		t.Errorf("a peer reads %v", sealed)
+	read := testkit.Must(asker.call(asker.enrol("eve").DialCoordinator()).ReadCheckpoints(s.ctx, &pb.CheckpointsRequest{FromStep: 4})).Checkpoints
+	if len(read) != 1 || read[0].Step != 4 || len(read[0].Files) == 0 {
+		t.Errorf("a peer reads %v", read)
 	}
 	s.wantRefusal("nothing was given up", "rollback", "--dir=run", "--yes", "--to=3")
 	s.say("rollback", "--dir=run", "--yes", "--to=2")

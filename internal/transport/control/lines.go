@@ -249,6 +249,8 @@ func (l *Lines) Send(report *pb.Report) {
 	seeking := l.relayed || time.Since(l.orderedAt) > SeekAfter
 	if report.Hello.GetSchedule().GetExcerpt() != nil { // only a whole one is of use
 		report.Hello.Schedule = nil
+	} else if whole := report.Hello.GetSchedule(); whole != nil {
+		report.Hello.Schedule = &pb.Schedule{Sealed: whole.Sealed}
 	}
 	if report.Hello.GetSchedule() != nil && l.current != nil {
 		if c := l.current; c.greeted != l.rank.Epoch || time.Since(c.greetedAt) > greetAgainAfter {

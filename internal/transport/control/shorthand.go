@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // A stage's schedules and receipts go to all its peers at once, and mostly repeat the schedule before. A stream
@@ -27,7 +28,11 @@ const (
 )
 
 // A Scribe puts orders into shorthand. It does the work for a message once, however many streams carry it.
-type Scribe struct{ drafts sync.Map }
+type Scribe struct {
+	// Authority seals the schedules.
+	Authority *identity.Authority
+	drafts    sync.Map
+}
 
 // A draft is a message, in full and against one dictionary.
 type draft struct {
@@ -70,18 +75,23 @@ func (s *Scribe) draft(message proto.Message, dictionary draft) draft {
 		dictionary uint64
 	}
 	k := key{message, dictionary.hash}
-	write, begun := s.drafts.LoadOrStore(k, sync.OnceValue(func() draft { return newDraft(message, dictionary.full) }))
+	write, begun := s.drafts.LoadOrStore(k, sync.OnceValue(func() draft {
+		full, err := proto.Marshal(message)
+		if err != nil {
+			return draft{err: err}
+		}
+		if _, isSchedule := message.(*pb.Schedule); isSchedule {
+			full = sealSchedule(s.Authority, full)
+		}
+		return newDraft(full, dictionary.full)
+	}))
 	if !begun {
 		time.AfterFunc(draftLasts, func() { s.drafts.Delete(k) })
 	}
 	return write.(func() draft)()
 }
 
-func newDraft(message proto.Message, dictionary []byte) draft {
-	full, err := proto.Marshal(message)
-	if err != nil {
-		return draft{err: err}
-	}
+func newDraft(full, dictionary []byte) draft {
 	encoding <- struct{}{}
 	defer func() { <-encoding }()
 	encoder := encoders.Get().(*zstd.Encoder)
@@ -110,31 +120,35 @@ type reader struct {
 }
 
 // spellOut makes an order what it was before it was sent.
-func (r *reader) spellOut(order *pb.Order) (err error) {
+func (r *reader) spellOut(order *pb.Order) error {
 	if r.lastPace = cmp.Or(order.Pace, r.lastPace); order.SamePace {
 		order.Pace, order.SamePace = r.lastPace, false
 	}
 	if len(order.ShortReceipt) > 0 {
-		order.Receipt = &pb.Receipt{}
-		_, err = r.read(order.ShortReceipt, order.Receipt)
+		full, err := r.expand(order.ShortReceipt)
+		order.Receipt, order.ShortReceipt = &pb.Receipt{}, nil
+		if err := cmp.Or(err, proto.Unmarshal(full, order.Receipt)); err != nil {
+			return err
+		}
 	}
-	if len(order.ShortSchedule) > 0 && err == nil {
-		order.Schedule = &pb.Schedule{}
-		r.lastSchedule, err = r.read(order.ShortSchedule, order.Schedule)
+	if len(order.ShortSchedule) > 0 {
+		sealed, err := r.expand(order.ShortSchedule)
+		encoded, _ := splitSealed(sealed)
+		order.Schedule, order.ShortSchedule = &pb.Schedule{}, nil
+		if err := cmp.Or(err, proto.Unmarshal(encoded, order.Schedule)); err != nil {
+			return err
+		}
+		r.lastSchedule, order.Schedule.Sealed = sealed, sealed
 	}
-	order.ShortReceipt, order.ShortSchedule = nil, nil
-	return err
+	return nil
 }
 
-func (r *reader) read(short []byte, message proto.Message) (full []byte, err error) {
+func (r *reader) expand(short []byte) ([]byte, error) {
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(dictionaryID, r.lastSchedule),
 		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostMessageBytes))
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
-	if full, err = decoder.DecodeAll(short, nil); err != nil {
-		return nil, err
-	}
-	return full, proto.Unmarshal(full, message)
+	return decoder.DecodeAll(short, nil)
 }

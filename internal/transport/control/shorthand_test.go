@@ -10,6 +10,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 func TestShorthandIsShortAndLosesNothing(t *testing.T) {
@@ -20,7 +21,7 @@ func TestShorthandIsShortAndLosesNothing(t *testing.T) {
 	first, second := &pb.Schedule{Serial: 1, Seats: seats}, &pb.Schedule{Serial: 2, Seats: seats[1:]}
 	pace := &pb.Pace{Serial: 1}
 	orders := []*pb.Order{{Receipt: &pb.Receipt{}}, {Schedule: first, Pace: pace}, {Epoch: 1}, {Receipt: &pb.Receipt{Step: 1}, Schedule: second, Pace: pace}}
-	var scribe Scribe
+	scribe := Scribe{Authority: identity.NewAuthority()}
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(shorthandHeader, "1"))
 	for _, stream := range [][]*pb.Order{orders[3:], orders} { // They share a message, but not what went before.
 		var r reader
@@ -31,7 +32,13 @@ func TestShorthandIsShortAndLosesNothing(t *testing.T) {
 			if i == 3 && proto.Size(sent) > proto.Size(order)/50 {
 				t.Errorf("%d bytes became %d", proto.Size(order), proto.Size(sent))
 			}
-			if testkit.Check(t, r.spellOut(sent)); !proto.Equal(sent, order) {
+			if testkit.Check(t, r.spellOut(sent)); sent.Schedule != nil {
+				if !proto.Equal(testkit.Must(OpenSchedule(scribe.Authority, sent.Schedule.Sealed)), order.Schedule) {
+					t.Errorf("order %d has another schedule sealed", i)
+				}
+				sent.Schedule.Sealed = nil
+			}
+			if !proto.Equal(sent, order) {
 				t.Errorf("order %d has changed", i)
 			}
 		}
@@ -40,7 +47,7 @@ func TestShorthandIsShortAndLosesNothing(t *testing.T) {
 
 func FuzzShorthand(f *testing.F) {
 	dictionary := []byte("what went before")
-	f.Add(newDraft(&pb.Schedule{Serial: 1}, dictionary).short)
+	f.Add(newDraft(sealSchedule(identity.NewAuthority(), testkit.Must(proto.Marshal(&pb.Schedule{Serial: 1}))), dictionary).short)
 	f.Fuzz(func(_ *testing.T, short []byte) {
 		_ = (&reader{lastSchedule: dictionary}).spellOut(&pb.Order{ShortReceipt: short, ShortSchedule: short})
 	})

@@ -59,7 +59,7 @@ func Shared() func(sent []byte, into proto.Message) error {
 
 func rebuild(like proto.Message, sent []byte, parts int) (*Rebuilt, error) {
 	r := &Rebuilt{encoded: make([]byte, 0, len(sent)+len(sent)/4), parts: parts}
-	err := r.message(formOf(like.ProtoReflect().Descriptor()), sent, 0, false)
+	err := r.message(formOf(like.ProtoReflect().Descriptor()), sent, 0)
 	r.CostBytes = max(len(sent), r.parts*partBytes)
 	return r, err
 }
@@ -67,8 +67,8 @@ func rebuild(like proto.Message, sent []byte, parts int) (*Rebuilt, error) {
 // Decode fills the message in.
 func (r *Rebuilt) Decode(into proto.Message) error { return proto.Unmarshal(r.encoded, into) }
 
-// message copies fields. In a sealed one it also copies unknown fields and any number, since the seal covers them.
-func (r *Rebuilt) message(form *form, sent []byte, depth int, sealed bool) error {
+// message copies fields.
+func (r *Rebuilt) message(form *form, sent []byte, depth int) error {
 	var few [32]int
 	counts := append(few[:0], make([]int, form.count)...)
 	for len(sent) > 0 {
@@ -80,23 +80,20 @@ func (r *Rebuilt) message(form *form, sent []byte, depth int, sealed bool) error
 		if valueBytes < 0 {
 			return ErrMalformed
 		}
-		whole, value := sent[:tagBytes+valueBytes], sent[tagBytes:tagBytes+valueBytes]
-		if sent = sent[len(whole):]; kind == protowire.BytesType {
+		value := sent[tagBytes : tagBytes+valueBytes]
+		if sent = sent[tagBytes+valueBytes:]; kind == protowire.BytesType {
 			value, _ = protowire.ConsumeBytes(value)
 		}
 		var err error
 		switch f := form.field(number); {
-		case f == nil || !f.comesAs(kind):
-			if sealed {
-				r.encoded = append(r.encoded, whole...)
-			}
+		case f == nil || !f.comesAs(kind): // it is left out
 		case f.wire != protowire.BytesType:
-			err = r.numbers(f, value, &counts[f.index], sealed)
+			err = r.numbers(f, value, &counts[f.index])
 		case counts[f.index] == f.most: // also of a single message, which decoding would merge with the one before
 			r.exceed(f)
 		default:
 			counts[f.index]++
-			err = r.part(f, value, depth, sealed || f.sealed)
+			err = r.part(f, value, depth)
 		}
 		if err != nil {
 			return err
@@ -111,7 +108,7 @@ func (f *field) comesAs(kind protowire.Type) bool {
 }
 
 // numbers copies one number, or a packed list of them.
-func (r *Rebuilt) numbers(f *field, sent []byte, count *int, sealed bool) error {
+func (r *Rebuilt) numbers(f *field, sent []byte, count *int) error {
 	for len(sent) > 0 {
 		size := protowire.ConsumeFieldValue(f.number, f.wire, sent)
 		switch {
@@ -123,7 +120,7 @@ func (r *Rebuilt) numbers(f *field, sent []byte, count *int, sealed bool) error 
 		}
 		value := sent[:size]
 		sent, *count = sent[size:], *count+1
-		if !sealed && !f.allows(value) {
+		if !f.allows(value) {
 			if r.exceed(f); !f.isList {
 				continue
 			}
@@ -146,7 +143,7 @@ func (f *field) allows(encoded []byte) bool {
 }
 
 // part copies a text, some bytes or a message.
-func (r *Rebuilt) part(f *field, sent []byte, depth int, sealed bool) error {
+func (r *Rebuilt) part(f *field, sent []byte, depth int) error {
 	if f.form != nil || f.isList {
 		if r.parts++; r.parts*partBytes > MostCostBytes || depth == deepest {
 			return fmt.Errorf("the message has too many parts, at %s", f.name)
@@ -161,12 +158,12 @@ func (r *Rebuilt) part(f *field, sent []byte, depth int, sealed bool) error {
 	const lengthBytes = 4 // a length may be written with leading zeros, so it can be filled in afterwards
 	r.encoded = append(r.encoded, make([]byte, lengthBytes)...)
 	body := len(r.encoded)
-	if err := r.message(f.form, sent, depth+1, sealed); err != nil {
+	if err := r.message(f.form, sent, depth+1); err != nil {
 		return err
 	}
 	size := uint32(len(r.encoded) - body)
 	binary.LittleEndian.PutUint32(r.encoded[body-lengthBytes:], 0x808080|size&0x7f|size<<1&0x7f00|size<<2&0x7f0000|size<<3&0x7f000000)
-	if isSound := f.form.isSound; isSound != nil && !sealed && !isSound(r.encoded[body:]) {
+	if isSound := f.form.isSound; isSound != nil && !isSound(r.encoded[body:]) {
 		r.encoded = r.encoded[:start]
 		r.exceed(f)
 	}

@@ -87,7 +87,7 @@ func TestWhatBreaksARuleEndsAtTheDoor(t *testing.T) {
 	}
 	file := func() *pb.Snapshot { return &pb.Snapshot{SizeBytes: 1, Digest: digest} }
 	judged := &pb.Report{HandIn: &pb.HandIn{Weight: -1, Norm: nan}, Progress: &pb.Progress{Norms: &pb.Norms{PartSquares: []float64{math.NaN()}}}}
-	sealed := &pb.Report{Hello: &pb.Hello{Schedule: padded(&pb.Schedule{Seats: []*pb.Seat{padded(&pb.Seat{Norm: nan})}})}}
+	sealed := &pb.Report{Hello: &pb.Hello{Schedule: &pb.Schedule{Sealed: make([]byte, 1<<20)}}}
 	for name, c := range map[string]struct{ sent, want *pb.Report }{
 		"padding":           {padded(save(padded(file()), padded(sketch(-1)))), save(file(), sketch(-1))},
 		"a long digest":     {saved(&pb.Snapshot{SizeBytes: 1, Digest: make([]byte, 33)}, &pb.Snapshot{}), saved()},

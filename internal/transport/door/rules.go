@@ -19,7 +19,6 @@ type rule struct {
 	longest int  // bytes of a text or of bytes; by default longestText
 	signed  bool // by default a float is finite and not negative
 	judged  bool // any float: the conductor drops a member for one that is out of range, so it must see it
-	sealed  bool // a coordinator made it, and its seal is checked on the very bytes
 }
 
 const (
@@ -55,7 +54,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Progress.digest":             {longest: sha256.Size},
 	"Shift.seal_key":              {longest: 32},
 	"Hello.version":               {longest: 64},
-	"Hello.schedule":              {sealed: true},
+	"Schedule.sealed":             {longest: unbounded},
 	"Schedule.moved_chunks":       {longest: unbounded},
 	"Sum.backward":                {most: unbounded},
 	"Sum.losses":                  {most: unbounded},
