@@ -21,4 +21,4 @@ All 15 cases of the new tests failed before, and pass now. They compare each bat
 ## What it costs
 
 It uses Lightning's private loop, and was tried with 2.6.6 only. An unsized loader with a `state_dict` is asked for that before every batch.
-A loader's state that is ahead of the run, as after a rewind, leaves a gap.
+A loader's state that is ahead of the run, as after a rewind, leaves a gap. [570](570-a-stream-resumes-provably.md) ends that, and loads no states.

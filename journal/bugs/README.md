@@ -53,7 +53,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
 - [After a move there and back, values that name no stage counted in the wrong one](a-move-there-and-back-goes-unnoticed.md)
 - [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
-- [A restart rewound a stream's own generator](a-streams-own-generator-is-rewound.md)
 - [`counted` can be wrong after an interrupted call](an-interrupted-hand-in-seems-not-to-count.md)
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
 - [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
@@ -61,7 +60,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
 - [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
 - [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
-- [A checkpoint from an epoch's end reshuffles a stream that saves torch's generator](an-epochs-checkpoint-reshuffles-a-stream.md)
 
 ## Assumed, as no fix is possible
 
@@ -219,6 +217,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A restart brought back a state that had been given up as wrong](a-restart-brings-a-wrong-save-back.md)
 - [In Lightning, a batch whose shape fits two counts could weigh by the wrong one](a-batchs-shape-has-two-counts.md)
 - [Two configurations were equal if they differed only in an enum, a set, a type or an object](a-configs-objects-compare-equal.md)
+- [A checkpoint from an epoch's end reshuffles a stream that saves torch's generator](an-epochs-checkpoint-reshuffles-a-stream.md)
+- [A restart rewound a stream's own generator](a-streams-own-generator-is-rewound.md)
 - [A copied block was drawn again as if it were LoRA](a-copied-block-is-redrawn-as-lora.md)
 - [An idle peer saved a copy of buffers that was partial, or rounded](a-copy-lacks-what-moved-before-a-restart.md)
 - [A copy's vote passed for a second replica's once its peer was gone](a-copys-vote-passes-for-a-second-replica.md)

@@ -14,6 +14,6 @@
 
 **What failed.** At first the rows in a checkpoint of `15125bd6` were read as samples, so an upgrade repeated as much. A model testing the fix found that. Such a place is now skipped by rows.
 
-**Tests.** `test_a_place_counts_samples_that_a_collator_has_joined`, `test_an_older_releases_place_counts_rows`.
+**Tests.** `test_another_batch_size_is_refused_until_the_old_one_is_back`, `test_an_older_releases_place_counts_rows`.
 
-**Cost.** An epoch's last batch still counts by its rows. As before, a change of size may be off by the one batch in which the place lies.
+**Since.** A change of size could still be off by one batch. A place now counts batches, and [another size is refused](../570-a-stream-resumes-provably.md).

@@ -145,6 +145,5 @@ The proofs and later finds that are not fixed.
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [After a move there and back, with a restart between, values that name no stage count in the wrong one](../bugs/a-move-there-and-back-goes-unnoticed.md) | `TestAMoveThereAndBackIsAMoveThoughThePeerRestartsInBetween` |
 | [`counted` can be wrong after an interrupted call](../bugs/an-interrupted-hand-in-seems-not-to-count.md) | `test_values_count_though_their_call_was_interrupted_before_it_heard_so` |
-| [A restart rewinds the own generator of a stream that is reloaded or restored](../bugs/a-streams-own-generator-is-rewound.md) | `test_and_one_that_is_reloaded_or_restored`, `test_lightning_needs_no_seed_to_keep_a_streams_order` |
 | [Just after the upgrade of a disputed run, `export` trusts a wrong step](../bugs/an-upgraded-dispute-is-exported.md) | `TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint` |
 | [An honest member that was alone is refused as absurd once its partner falters](../bugs/a-lone-members-true-scale-stays-absurd.md) | `TestALoneMembersTrueScaleBecomesUsual` |

@@ -10,8 +10,9 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch.utils._pytree import tree_leaves
 
 from .errors import Error
-from .lightning_streams import Opener, Reader, forget_other_streams, streams_of
+from .lightning_streams import Reader, keep_streams_unread, restore_loop, streams_of
 from .peer import Peer
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
 from .torch.checkpoint import parameters_of
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
@@ -54,25 +55,27 @@ class Callback(lightning.Callback):
         self._batch_size, self._batches, self._count = 0, 0, samples
         self._restored_counts: dict[str, int] = {}
         self._dataset_name = dataset_name
-        self._opener: Opener | None = None
-        self._reader: Reader | None = None
+        self._saved_place: Place | None = None  # the checkpoint's
+        self._bookmark: Bookmark | None = None
         self._limit: float | None = None  # the trainer's `gradient_clip_val`, while the wrapper has it
 
     def setup(self, trainer: lightning.Trainer, module: Any, stage: str) -> None:
         if stage == "fit" and self._dataset_name is not None:
-            self._opener = Opener(trainer, self.peer, self._dataset_name)
+            self._saved_place = None
+            keep_streams_unread(trainer)
 
     def on_save_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
-        if self._reader:
-            self._reader.save(checkpoint["loops"]["fit_loop"]["state_dict"])
+        if self._bookmark:
+            saved = {"of": [self._dataset_name, trainer_index()], "place": list(self._bookmark.place)}
+            checkpoint["loops"]["fit_loop"]["state_dict"][IN_CHECKPOINTS] = saved
 
     def on_load_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
         """Lightning restores these after `on_fit_start`, and would end at once if they had reached `max_steps`."""
         progress = checkpoint["loops"]["fit_loop"]["epoch_loop.automatic_optimization.optim_progress"]
         self._restored_counts = progress["optimizer"]["step"]["total"]
-        if self._opener:
-            self._opener.restored = checkpoint["loops"]["fit_loop"]["state_dict"]
-            forget_other_streams(self._opener.restored, self._opener.dataset)
+        saved = checkpoint["loops"]["fit_loop"]["state_dict"].get(IN_CHECKPOINTS)
+        is_own = saved and saved["of"] == [self._dataset_name, trainer_index()]
+        self._saved_place = Place(*saved["place"]) if is_own else None
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -105,22 +108,18 @@ class Callback(lightning.Callback):
 
     def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
-        opener, self._reader = self._end_opening(), None
-        if opener and streams_of(trainer):
-            self._reader = Reader(trainer, opener, self.optimizer, self._size)
-
-    def _end_opening(self) -> Opener | None:
-        opener, self._opener = self._opener, None
-        if opener:
-            opener.close()
-        return opener
+        self._bookmark = None
+        if self._dataset_name is not None and streams_of(trainer):
+            first = self._saved_place or Place(trainer.current_epoch)
+            self._bookmark = Bookmark(self.peer, self._dataset_name, self.optimizer, first)
+            Reader(trainer, self._bookmark, self._size).stand_in()
+        else:
+            restore_loop(trainer)
 
     def on_fit_end(self, trainer: lightning.Trainer, *_: Any) -> None:
         """Leaves the trainer as it was, for another `fit`."""
         trainer.gradient_clip_val, self._limit = self._limit or trainer.gradient_clip_val, None
-        self._end_opening()
-        if self._reader:
-            self._reader.close()
+        restore_loop(trainer)
 
     def on_exception(self, trainer: lightning.Trainer, *_: Any) -> None:
         self.on_fit_end(trainer)
@@ -134,8 +133,6 @@ class Callback(lightning.Callback):
 
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, index: int) -> None:
         self._batch_size = self._size(batch)
-        if self._reader:
-            self._reader.count(self._batch_size)
 
     def _size(self, batch: Any) -> int:
         count = self._count(batch) if self._count else next(_stacked_lengths(batch), None)
@@ -162,8 +159,8 @@ class Callback(lightning.Callback):
                 weight.grad = weight.grad * factor
         self.optimizer.weight, self.optimizer.loss = self._samples, self._loss * factor if self._samples else None
         self._samples, self._batches, self._loss = 0, 0, 0.0
-        if self._reader:
-            self._reader.bookmark.note()
+        if self._bookmark:
+            self._bookmark.note()
 
     def on_train_batch_end(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)

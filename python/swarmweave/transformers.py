@@ -1,11 +1,14 @@
 """Training with Hugging Face's `Trainer`. docs/frameworks.md is the guide."""
 
+import functools
+import inspect
 import itertools
 import json
 import re
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from types import CodeType
 from typing import Any
 
 import torch
@@ -15,12 +18,40 @@ from .client import log
 from .errors import Error
 from .peer import Peer
 from .torch import Sampler
-from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, may_remember, note_training, trainer_index
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
 CHECKPOINT = re.compile(r"checkpoint-(\d+)")
 WRITTEN_LAST = "trainer_state.json"
+# If the base class stopped calling one of these, training would go on, but wrongly: each peer might clip for itself.
+OVERRIDDEN = (
+    *("_clip_grad_norm", "_get_output_dir", "_get_train_sampler", "_init_training_state", "_load_callback_state"),
+    *("_save_checkpoint", "create_optimizer", "get_batch_samples", "set_initial_training_values", "training_step"),
+)
+
+
+def check_base(base: type) -> None:
+    """Raises unless each overridden method is there, and can be reached from `train`."""
+    reached, waiting = set(), ["train"]
+    while waiting:
+        name = waiting.pop()
+        if name not in reached and inspect.isfunction(method := getattr(base, name, None)):
+            reached.add(name)
+            waiting += _names_in(inspect.unwrap(method).__code__)
+    if missing := [name for name in OVERRIDDEN if name not in reached]:
+        raise ImportError(
+            f"the Trainer of transformers {transformers.__version__} no longer calls {', '.join(missing)}, by which "
+            "swarmweave makes its steps the swarm's: upgrade swarmweave, or `pip install 'transformers<5.28'`"
+        )
+
+
+def _names_in(code: CodeType) -> list[str]:
+    inner = (constant for constant in code.co_consts if isinstance(constant, CodeType))
+    return [*code.co_names, *itertools.chain.from_iterable(map(_names_in, inner))]
+
+
+check_base(transformers.Trainer)
 
 
 class Trainer(transformers.Trainer):
@@ -143,7 +174,7 @@ class Trainer(transformers.Trainer):
         return loss
 
     def _init_training_state(self, *arguments: Any, **settings: Any) -> Any:
-        self._first_place, self._rows_read, self._bookmark = Place(), 0, None
+        self._first_place, self._counts_rows, self._bookmark = Place(), False, None
         epochs, _ = super()._init_training_state(*arguments, **settings)
         self._stream = self._read_stream() if isinstance(self.train_dataset, torch.utils.data.IterableDataset) else None
         # The trainer would skip batches by the swarm's steps. Dealt samples are new, and a stream keeps its own place.
@@ -154,30 +185,27 @@ class Trainer(transformers.Trainer):
         samples = self.state.global_step * self.args.gradient_accumulation_steps * self.args.train_batch_size
         place = self.state.stateful_callbacks.pop(IN_CHECKPOINTS, {"samples": samples})
         own = [self.dataset_name, self._index]
-        if "epoch" in place and "of" not in place:  # an older release has counted the batches' rows
-            self._rows_read = place.pop("samples")
+        self._counts_rows = "epoch" in place and "of" not in place  # as an older release did
         if place.pop("of", own) == own:
             self._first_place = Place(**place)
         super()._load_callback_state()
 
     def _read_stream(self) -> Iterator[Any]:
         """Goes on from its place, also after `max_steps` batches, where the trainer would begin anew."""
+        loader, bookmark, size = self.callback_handler.train_dataloader, None, _samples
         if not self.args.ignore_data_skip:
-            self._bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
-        loader, bookmark = self.callback_handler.train_dataloader, self._bookmark
-        start = Place() if not bookmark else bookmark.first if may_remember(loader) else bookmark.place
-        note_training(loader)
-        for epoch in itertools.count(start.epoch):
+            bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
+            if not (self._counts_rows and bookmark.place == self._first_place):
+                size = functools.partial(_read_for, loader=loader)
+        self._bookmark = bookmark
+        for epoch in itertools.count(bookmark.first_epoch([loader]) if bookmark else 0):
             if hasattr(loader, "set_epoch"):
                 loader.set_epoch(epoch)
-            samples, rows = 0, self._rows_read if bookmark and epoch == self._first_place.epoch else 0
-            for batch in bookmark.read(epoch, loader) if bookmark else loader:
-                samples += _read_for(batch, loader)
-                if (not bookmark or bookmark.advance(Place(epoch, samples))) and rows <= 0:
-                    yield batch
-                else:
-                    rows -= _samples(batch)
-            if not samples:
+            is_empty = True
+            for batch in bookmark.read(epoch, loader, size) if bookmark else loader:
+                is_empty = False
+                yield batch
+            if is_empty and not (bookmark and bookmark.fetched):
                 return
 
     def _get_train_sampler(self, *arguments: Any, **settings: Any) -> torch.utils.data.Sampler[int]:

@@ -1,9 +1,11 @@
 """A framework's data and its count of steps follow the run, whatever its own checkpoints say."""
 
+import contextlib
 import itertools
 import json
 import random
 import shutil
+import sqlite3
 import threading
 from types import SimpleNamespace
 
@@ -12,11 +14,13 @@ import numpy as np
 import pytest
 import torch
 import transformers
-from test_blind_spots import Symptom, known_bug
 
 from swarmweave import Error, WrongRecipe
 from swarmweave.lightning import Callback
 from swarmweave.peer import in_background
+from swarmweave.torch import Sampler
+from swarmweave.torch.bookmark import Bookmark, Place
+from swarmweave.torch.digest import extended
 from swarmweave.transformers import Trainer
 
 QUIET = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
@@ -247,10 +251,13 @@ def test_an_older_releases_place_counts_rows(swarm_of, tmp_path):
     assert train(ada, tmp_path, 3, True, rows=3, data_collator=join) == first(9)
 
 
-def test_a_place_counts_samples_that_a_collator_has_joined(swarm_of, tmp_path):
-    _, ada = swarm_of(None, "ada")
-    for steps, rows, samples in [(1, 4, 4), (3, 2, 8), (4, 4, 12)]:
-        assert train(ada, tmp_path, steps, rows=rows, data_collator=join) == first(samples)
+def test_another_batch_size_is_refused_until_the_old_one_is_back(swarm_of, tmp_path):
+    swarm, ada = swarm_of(None, "ada")
+    train(ada, tmp_path, 1, rows=4, data_collator=join)
+    with pytest.raises(Error, match=r"cannot be resumed.*batch size"):
+        train(ada, tmp_path, 3, rows=3, data_collator=join)
+    assert len(swarm.receipts()) == 1
+    assert train(ada, tmp_path, 3, rows=4, data_collator=join) == first(12)
 
 
 class Shuffled(Stream):
@@ -370,7 +377,7 @@ class Winding(Replaying):
         (Replaying, SizedShards, 0),
         (Replaying, Shards, 1),
         (Winding, SizedShards, 1),
-        pytest.param(Replaying, Shards, 0, marks=known_bug("a-streams-own-generator-is-rewound")),
+        (Replaying, Shards, 0),
     ],
 )
 def test_lightning_needs_no_seed_to_keep_a_streams_order(swarm_of, tmp_path, loader, stream, hook_draws_from):
@@ -388,9 +395,7 @@ def test_lightning_needs_no_seed_to_keep_a_streams_order(swarm_of, tmp_path, loa
         torch.manual_seed(steps)
         trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET)
         trainer.fit(Drawing(), loader(stream()), ckpt_path=file if file.exists() else None)
-        assert trainer.model.weight.sum() == steps
-        if sorted(trainer.model.weight.tolist()) != sorted(first(steps)):
-            raise Symptom
+        assert sorted(trainer.model.weight.tolist()) == sorted(first(steps))
 
 
 @pytest.mark.parametrize("resumes", [False, True])
@@ -427,41 +432,124 @@ class Remembering(Stream):
             yield {"x": torch.eye(SIZE)[left.pop(self.generator.randrange(len(left)))]}
 
 
-@pytest.mark.parametrize("resumes", [False, True])
+def run(framework, peer, folder, steps, stream, **options):
+    if framework == "Trainer":
+        return train(peer, folder, steps, stream=stream, **options)
+    return fit(peer, steps, stream=stream, options=options).model.weight.tolist()
+
+
+@pytest.mark.parametrize("stops_at", [18, 24], ids=["within an epoch", "between two"])
 @pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
-def test_a_stream_that_remembers_its_earlier_epochs_keeps_its_order(swarm_of, tmp_path, framework, resumes):
-    class Watching(Module):
-        def on_train_batch_start(self, *_):
-            pass
-
-    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
-    for steps in (18, 30, 36):
-        if framework == "Trainer":
-            uses = train(ada, tmp_path, steps, resumes, stream=Remembering)
-        else:
-            trainer = fit(ada, steps, Watching(), file if resumes and file.exists() else None, stream=Remembering)
-            trainer.save_checkpoint(file)
-            uses = trainer.model.weight.tolist()
+def test_a_stream_that_remembers_its_earlier_epochs_is_refused(swarm_of, tmp_path, framework, stops_at):
+    swarm, ada = swarm_of(None, "ada")
+    for steps in (12, stops_at):  # the first epoch has none before it
+        uses = run(framework, ada, tmp_path, steps, Remembering, dataset_name="news")
         assert sorted(uses) == sorted(first(steps))
+    with pytest.raises(Error, match=f'"news" cannot be resumed: the first {stops_at - 12} batches of its epoch 1'):
+        run(framework, ada, tmp_path, 36, Remembering, dataset_name="news")
+    assert len(swarm.receipts()) == stops_at
+    assert sum(run(framework, ada, tmp_path, 30, Stream, dataset_name="mended")) == 30
 
 
-@known_bug("a-streams-own-generator-is-rewound")
 @pytest.mark.parametrize(("loader", "reloads_every"), [(torch.utils.data.DataLoader, 1), (Replaying, 0)])
 def test_and_one_that_is_reloaded_or_restored(swarm_of, tmp_path, loader, reloads_every):
-    class Loading(Module):
-        def train_dataloader(self):
-            return loader(stream)
-
-    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
-    for steps in (30, 36):
+    def go_on(steps):
         transformers.set_seed(0)
         stream, settings = Remembering(), {"reload_dataloaders_every_n_epochs": reloads_every, **QUIET}
+        module = type("Loading", (Module,), {"train_dataloader": lambda _: loader(stream)})()
         trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **settings)
-        trainer.fit(module := Loading(), ckpt_path=file if file.exists() else None)
+        trainer.fit(module, ckpt_path=file if file.exists() else None)
         trainer.save_checkpoint(file)
-    assert (module.weight.sum(), module.weight.min() >= 2) == (36, True)
-    if module.weight.tolist() != first(36):
-        raise Symptom
+
+    (swarm, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    go_on(30)
+    with pytest.raises(Error, match="cannot be resumed"):
+        go_on(36)
+    assert len(swarm.receipts()) == 30
+
+
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_and_one_that_has_become_shorter(swarm_of, tmp_path, framework):
+    class Short(Stream):
+        def __iter__(self):
+            return itertools.islice(super().__iter__(), 3)
+
+    _, ada = swarm_of(None, "ada")
+    run(framework, ada, tmp_path, 5, Stream)
+    with pytest.raises(Error, match="are only 3 now"):
+        run(framework, ada, tmp_path, 6, Short)
+
+
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_marks_without_digests_go_on_as_the_release_that_stored_them_did(swarm_of, tmp_path, framework):
+    _, ada = swarm_of(None, "ada")
+    run(framework, ada, tmp_path, 16, Remembering)
+    with contextlib.closing(sqlite3.connect(ada.dir / "streams.sqlite")) as marks:
+        marks.executescript(
+            "UPDATE marks SET samples = batches; ALTER TABLE marks DROP batches; ALTER TABLE marks DROP digest"
+        )
+    for steps in (20, 24):
+        assert sorted(run(framework, ada, tmp_path, steps, Remembering)) == sorted(first(steps))
+
+
+def test_a_loader_of_dealt_samples_may_be_beside_a_stream(swarm_of):
+    class Paired(Module):
+        def training_step(self, batch):
+            return super().training_step(batch["stream"])
+
+    _, ada = swarm_of(None, "ada")
+    for steps in (2, 4):
+        dealt = torch.utils.data.DataLoader(range(9999), sampler=Sampler(ada, 9999))
+        loaders = {"dealt": dealt, "stream": torch.utils.data.DataLoader(Stream())}
+        lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET).fit(module := Paired(), loaders)
+    assert module.weight.tolist() == first(4)
+
+
+def test_a_loaders_state_that_is_ahead_of_the_run_leaves_no_gap(swarm_of, tmp_path):
+    def go_on(peer, steps, resume=None):
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(peer)], **QUIET)
+        trainer.fit(Module(), Resumable(Sized()), ckpt_path=resume)
+        return trainer
+
+    go_on(swarm_of(None, "ada")[1], 5).save_checkpoint(tmp_path / "ahead.ckpt")
+    _, ben = swarm_of(None, "ben")
+    go_on(ben, 2)
+    assert go_on(ben, 7, tmp_path / "ahead.ckpt").model.weight.tolist() == first(7)
+
+
+def test_an_epoch_that_a_restart_only_checks_has_no_end_of_its_own(swarm_of):
+    class Summing(Module):
+        def on_train_epoch_end(self):
+            ended.append(self.current_epoch)
+
+    (_, ada), ended = swarm_of(None, "ada"), []
+    for epochs in (1, 1, 2):
+        uses = fit(ada, -1, Summing(), max_epochs=epochs).model.weight.tolist()
+    assert (uses, ended) == (first(2 * SIZE), [0, 1])
+
+
+class Record:
+    def __init__(self, value):
+        self.value, self.owner, self.lock = value, self, threading.Lock()
+
+
+@pytest.mark.parametrize(
+    "batch_of",
+    [
+        lambda x: {"a": [torch.tensor([0.5, x]).bfloat16(), None], 3: "text"},
+        lambda x: transformers.BatchEncoding({"ids": np.array([[1, x]])}),
+        lambda x: np.array([str(x), None]),
+        lambda x: torch.tensor([0, x]).to_sparse(),
+        lambda x: torch.nested.nested_tensor([torch.ones(1), torch.full((2,), float(x))], layout=torch.jagged),
+        lambda x: {"a", "b", str(x)},
+        lambda x: ["ab"[:x], "ab"[x:]],
+        lambda x: Record(torch.tensor(x)),
+    ],
+    ids=["nested", "mapping", "objects", "sparse", "jagged", "set", "boundary", "record"],
+)
+def test_a_digest_follows_a_batchs_values_and_the_batches_before(batch_of):
+    assert extended("", batch_of(1)) == extended("", batch_of(1))
+    assert len({extended(before, batch_of(x)) for before in ("", "other") for x in (1, 2)}) == 4
 
 
 class Blocks(Stream):
@@ -504,26 +592,30 @@ def test_a_streams_state_has_its_own_random_numbers_and_not_the_models(swarm_of,
     assert trainer.model.weight.tolist() == first(SIZE)
 
 
-def test_also_where_an_epoch_is_one_step(swarm_of):
-    class Noting(Module):
-        def training_step(self, batch):
-            seen.append(int(batch["x"].argmax()))
-            return super().training_step(batch)
-
-    class Drawing(Stream):
-        def __init__(self):
-            self.rows = itertools.cycle(super().__iter__())
-
+@pytest.mark.parametrize("steps", [3, SIZE + 2])
+def test_also_if_it_was_saved_at_an_epochs_end(swarm_of, tmp_path, steps):
+    class Epochs(SizedBlocks):
         def __iter__(self):
-            return itertools.islice(self.rows, 3)
+            self.read %= SIZE
+            return super().__iter__()
 
-    (_, ada), seen = swarm_of(None, "ada"), []
-    for steps in (2, 4):
-        fit(ada, steps, Noting(), stream=Drawing, accumulate_grad_batches=3)
-    assert seen == list(range(SIZE))
+    class Drawing(Module):
+        def on_train_epoch_start(self):
+            torch.rand(SIZE)
+
+        def on_train_epoch_end(self):
+            if self.global_step == SIZE:
+                self.trainer.save_checkpoint(file)
+
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for last in (SIZE + steps, 3 * SIZE):
+        transformers.set_seed(0)
+        trainer = lightning.Trainer(max_steps=last, callbacks=[Callback(ada, samples=lambda _: 1)], **QUIET)
+        trainer.fit(Drawing(), Epochs(), ckpt_path=file if file.exists() else None)
+    assert trainer.model.weight.tolist() == first(3 * SIZE)
 
 
-def test_so_does_one_that_a_hook_seeds_for_each_epoch(swarm_of):
+def test_a_stream_that_a_hook_seeds_for_each_epoch_keeps_its_order(swarm_of):
     class Seeding(Module):
         def on_train_epoch_start(self):
             self.trainer.train_dataloader.dataset.__init__()
@@ -537,9 +629,12 @@ def test_so_does_one_that_a_hook_seeds_for_each_epoch(swarm_of):
 
 @pytest.mark.parametrize("hook", ["on_train_start", "on_train_epoch_start"])
 def test_a_seed_in_a_hook_reaches_the_first_epoch(swarm_of, hook):
-    seeding = type("Seeding", (Module,), {hook: lambda _: torch.manual_seed(77) and None})
-    uses = fit(swarm_of(None, "ada")[1], 3, seeding(), stream=SizedShards).model.weight
-    assert {*uses.nonzero().flatten().tolist()} == {*torch.randperm(5, generator=torch.manual_seed(77))[:3].tolist()}
+    def trained(scripts_seed, hooks_seed):
+        torch.manual_seed(scripts_seed)
+        seeding = type("Seeding", (Module,), {hook: lambda _: torch.manual_seed(hooks_seed) and None})
+        return fit(swarm_of(None, "ada")[1], 8, seeding(), stream=SizedShards).model.weight.tolist()
+
+    assert trained(0, 77) == trained(1, 77) != trained(0, 78)
 
 
 def test_the_loaders_may_be_built_before_the_callback_is_set_up(swarm_of, tmp_path):
@@ -620,17 +715,7 @@ def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_
     assert "for ever" not in caplog.text  # an error, too, ends the reading
 
 
-def test_a_loader_gets_its_state_between_epochs_too(swarm_of, tmp_path):
-    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
-    for epochs in (1, 3):
-        callbacks = [Callback(ada, samples=lambda _: 1)]
-        trainer = lightning.Trainer(max_epochs=epochs, limit_train_batches=3, callbacks=callbacks, **QUIET)
-        trainer.fit(Module(), Endless(), ckpt_path=file if file.exists() else None)
-        trainer.save_checkpoint(file)
-    assert trainer.model.weight.tolist() == first(9)
-
-
-def test_a_loader_gets_its_state_though_the_module_has_asked_for_the_number_of_steps(swarm_of, tmp_path):
+def test_a_stream_goes_on_though_the_module_has_asked_for_the_number_of_steps(swarm_of, tmp_path):
     class Asking(Module):
         def configure_optimizers(self):
             assert self.trainer.estimated_stepping_batches
@@ -688,18 +773,19 @@ class Endless(Stream):
 
 
 @pytest.mark.parametrize("resumes", [False, True])
-def test_a_stream_that_reads_on_through_short_epochs_does_so_after_a_restart(swarm_of, tmp_path, resumes):
-    class Saving(Module):
-        def on_train_batch_end(self, *_):
-            if self.global_step == 1 and resumes:
-                self.trainer.save_checkpoint(file)
-
-    (_, ada), file = swarm_of(None, "ada"), tmp_path / "first.ckpt"
-    for steps in (4, 7, 8):
+def test_a_stream_that_reads_on_through_short_epochs_is_refused(swarm_of, tmp_path, resumes):
+    def go_on(steps):
         callbacks = [Callback(ada, samples=lambda _: 1)]
         trainer = lightning.Trainer(max_steps=steps, limit_train_batches=3, callbacks=callbacks, **QUIET)
-        trainer.fit(Saving(), Endless(), ckpt_path=file if file.exists() else None)
-        assert trainer.model.weight.tolist() == first(steps)
+        trainer.fit(Module(), Endless(), ckpt_path=file if resumes and file.exists() else None)
+        trainer.save_checkpoint(file)
+        return trainer.model.weight.tolist()
+
+    (swarm, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    assert [go_on(3), go_on(6)] == [first(3), first(6)]
+    with pytest.raises(Error, match="cannot be resumed"):
+        go_on(7)
+    assert len(swarm.receipts()) == 6
 
 
 @pytest.mark.parametrize(("index", "expected"), [(0, first(6)), (1, [2, 2, 1, 1] + [0] * 8)])
@@ -723,21 +809,21 @@ def test_a_folder_with_no_place_takes_only_its_own_trainers(swarm_of, tmp_path, 
     ],
 )
 def test_a_place_is_that_of_the_steps_in_the_model(tmp_path, committed, shown, begins_at, goes_on_at):
-    from swarmweave.torch.bookmark import Bookmark, Place
-
     status = {"id": "ada", "step": 1, "ready": True, "begun": False, "handed_in": False} | shown
     peer = SimpleNamespace(dir=tmp_path, status=lambda: SimpleNamespace(**status))
     optimizer = SimpleNamespace(steps=0, steps_under_way=0, next_step=1)
     bookmark = Bookmark(peer, "", optimizer, Place())
+    batches = bookmark.read(0, range(99), len)
     for optimizer.steps in range(3):
-        bookmark.advance(Place(0, 10 * optimizer.steps + 10))
+        list(itertools.islice(batches, 10))
         bookmark.note()
     optimizer.steps = committed
     bookmark = Bookmark(peer, "", optimizer, Place())
-    assert [bookmark.advance(Place(0, begins_at + more)) for more in (0, 1)] == [False, True]
+    batches = bookmark.read(0, range(99), len)
+    assert next(batches) == begins_at
     bookmark.note()
     optimizer.steps += 1
-    assert next(samples for samples in range(99) if bookmark.advance(Place(0, samples))) == goes_on_at
+    assert next(batches) + 1 == goes_on_at
 
 
 def test_lightning_goes_on_from_a_checkpoint_that_is_ahead_of_the_run(swarm_of, tmp_path):

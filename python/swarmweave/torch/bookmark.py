@@ -1,44 +1,37 @@
-"""Keeps a trainer's place in an iterable dataset by the run's committed steps: journal/341-a-streams-place.md."""
+"""Keeps a trainer's place in an iterable dataset by the run's committed steps, and proves it at a restart.
+
+A stream's order depends only on its seed and epoch. A restart reads the marked epoch from its start, and stops unless
+the batches that it skips have the mark's digest: journal/570-a-stream-resumes-provably.md.
+"""
 
 import contextlib
 import json
 import os
 import random
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 import torch
-from torch.utils.weak import WeakIdKeyDictionary
 
 from ..errors import Error
 from ..peer import SOCKET, Peer
+from .digest import extended
 from .generators import Generators, branch
 from .wrapper import Wrapper
 
 FILE = "streams.sqlite"
 # Under this key a framework's checkpoint has a copy of the place, for a peer whose folder has none.
 IN_CHECKPOINTS = "swarmweave_stream"
-# The streams that this process has trained on, which still have what their earlier epochs left.
-_trained_on = WeakIdKeyDictionary()
+# Under Lightning, 0.2.0 stored the numbers that made the first epoch's iterator as those of this epoch.
+BEFORE_FIRST = -1
+SPARE_BATCHES = 10_000  # for an epoch that is shorter than a step, and so may have no mark
 
 
 def trainer_index() -> int:
     return int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
-
-
-def may_remember(loader: Any) -> bool:
-    """Whether an order may depend on earlier epochs, which a restart must then read. New workers have a fresh copy."""
-    if getattr(loader, "persistent_workers", False):
-        return True
-    is_reused = not getattr(loader, "num_workers", 0) or getattr(loader, "generator", None) is not None
-    return is_reused and getattr(loader, "dataset", loader) not in _trained_on
-
-
-def note_training(loader: Any) -> None:
-    _trained_on[getattr(loader, "dataset", loader)] = True
 
 
 def _folder(peer: Peer) -> Path:
@@ -52,52 +45,146 @@ def _drawn() -> str:
     return json.dumps(now, default=lambda array: array.tolist())
 
 
+def _seeds_span_epochs(loader: Any) -> bool:
+    return getattr(loader, "persistent_workers", False) or getattr(loader, "generator", None) is not None
+
+
 class Place(NamedTuple):
+    """The end of a batch. An epoch's last batch ends in that epoch, so a restart always has a batch to check."""
+
     epoch: int = 0
-    samples: int = 0  # that have been read in it
+    samples: int = 0  # say where it is if it has no digest, as 0.2.0 stored none
+    batches: int = 0
+    digest: str = ""  # of the epoch's batches so far
+
+    def is_after(self, other: "Place") -> bool:
+        if self.digest:
+            return (self.epoch, self.batches) > (other.epoch, other.batches)
+        return (self.epoch, self.samples) > (other.epoch, other.samples)
 
 
-class Order:
-    """Notes in the peer's folder the random numbers that each epoch of a stream began with."""
+class Bookmark:
+    """Notes in the peer's folder how far each step has read. A machine's trainers have a folder each.
 
-    def __init__(self, peer: Peer, dataset: str) -> None:
-        self._path, self._stream = _folder(peer) / FILE, f"{peer.status().id} {dataset}"
+    `place` begins where the steps that are in the model have left it, or at `first` if the folder knows of none.
+    """
+
+    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
+        status, self._optimizer, self._dataset = peer.status(), optimizer, dataset
+        self._path, self._stream = _folder(peer) / FILE, f"{status.id} {dataset}"
         with self._marks() as marks:
             marks.execute("CREATE TABLE IF NOT EXISTS draws (stream, epoch, generators, PRIMARY KEY (stream, epoch))")
-        self.generators = Generators()
-        self.epoch_read = -1  # the last that this process has read to its end
+            marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
+            columns = {name for (name,) in marks.execute("SELECT name FROM pragma_table_info('marks')")}
+            for name, default in [("batches", "0"), ("digest", "''")]:
+                if name not in columns:
+                    marks.execute(f"ALTER TABLE marks ADD COLUMN {name} DEFAULT {default}")
+            marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?, ?, ?)", (self._stream, *first))
+        step = optimizer.steps
+        self.place = self._resumed = self._after(step)
+        # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
+        # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
+        is_unbegun = status.ready and not (status.begun or status.handed_in) and status.step <= optimizer.next_step
+        self._open_step, self._standing = step + 1, self._after(step + (not is_unbegun))
+        self._last_opened = -1
+        self.fetched = 0  # the batches of the epoch that is being read, skipped ones too
 
-    def open(self, epoch: int) -> None:
-        """Sets the global generators as they were when that epoch was first opened, since they may decide its order."""
-        if epoch > self.epoch_read + 1:  # the script's seed would give it an earlier epoch's numbers
+    def first_epoch(self, loaders: Iterable[Any]) -> int:
+        """The epoch that a restart reads first. That is the marked one, unless its seed comes from an earlier one."""
+        last_without_digest = self._value("SELECT MAX(epoch) FROM marks WHERE stream = ? AND digest = ''")
+        is_older = last_without_digest is not None and last_without_digest >= self.place.epoch
+        return self._after(0).epoch if is_older or any(map(_seeds_span_epochs, loaders)) else self.place.epoch
+
+    def read(
+        self, epoch: int, loader: Iterable[Any], size: Callable[[Any], int], data: Callable[[Any], Any] = lambda b: b
+    ) -> Iterator[Any]:
+        """Gives an epoch's batches that are new. `data` picks what a batch has from streams.
+
+        `size` counts a batch's samples, and is called only on the way to a place that has no digest.
+        """
+        at, marks, self.fetched = Place(epoch), (self._resumed, self._standing), 0
+        # A hook or a former limit may have cut an endless epoch short. Its end was then near some mark.
+        most = 2 * self._value("SELECT MAX(MAX(samples, batches)) FROM marks WHERE stream = ?") + SPARE_BATCHES
+        for batch in self._fetch(epoch, loader):
+            is_old = self._trained().is_after(at)
+            is_sized = any(not mark.digest and mark.epoch == epoch and mark.is_after(at) for mark in marks)
+            samples = at.samples + (size(batch) if is_sized else 0)
+            at = Place(epoch, samples, at.batches + 1, extended(at.digest, data(batch)))
+            self.fetched = at.batches
+            for mark in marks:
+                if (mark.epoch, mark.batches) == (epoch, at.batches) and mark.digest != at.digest:
+                    self._refuse(mark, "are others now")
+            if not is_old:
+                self.place = at
+                yield batch
+            elif at.batches > most:
+                return
+        if (mark := self._trained()).epoch == epoch and mark.batches > at.batches:
+            self._refuse(mark, f"are only {at.batches} now")
+
+    def note(self) -> None:
+        """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
+        step = self._next_step()
+        place = self._standing if step == self._open_step and self._standing.is_after(self.place) else self.place
+        with self._marks() as marks:
+            marks.execute("DELETE FROM marks WHERE stream = ? AND step >= ?", (self._stream, step))  # as after a rewind
+            marks.execute("INSERT INTO marks VALUES (?, ?, ?, ?, ?, ?)", (self._stream, step, *place))
+
+    def _trained(self) -> Place:
+        """How far earlier trainers have read for the steps that are over."""
+        return self._standing if self._next_step() > self._open_step else self._resumed
+
+    def _refuse(self, mark: Place, how: str) -> NoReturn:
+        name = f'the stream "{self._dataset}"' if self._dataset else "the stream"
+        raise Error(
+            f"{name} cannot be resumed: the first {mark.batches} batches of its epoch {mark.epoch} are in the model, "
+            f"but they {how}, so samples would be repeated or left out. Give it the data, batch size and workers that "
+            "it had. If its order or collator depends on more than a seed and the epoch, mend that. Then give a new "
+            "dataset_name, which begins at the stream's start. To keep no place, give Callback dataset_name=None, or "
+            "TrainingArguments ignore_data_skip=True"
+        )
+
+    def _fetch(self, epoch: int, loader: Iterable[Any]) -> Iterator[Any]:
+        """Gives an epoch's batches, with the random numbers that they first had."""
+        if epoch > self._last_opened + 1:  # the script's seed would give it an earlier epoch's numbers
             branch(epoch)
-        torchs, (version, words, spare), numpys = json.loads(self._first(epoch, _drawn()))
+        self._last_opened = epoch
+        is_older = epoch == 0 and self._value(f"SELECT 1 FROM draws WHERE stream = ? AND epoch = {BEFORE_FIRST}")
+        generators, end = self._seed(BEFORE_FIRST if is_older else epoch), object()
+        with generators.lent():
+            batches = iter(loader)
+        if is_older:
+            generators = self._seed(epoch)
+        while True:
+            with generators.lent():
+                batch = next(batches, end)
+            if batch is end:
+                return
+            yield batch
+
+    def _seed(self, epoch: int) -> Generators:
+        """Sets the global generators as they were when that epoch was first opened. They are the stream's seed."""
+        key = self._stream, epoch
+        with self._marks() as marks:
+            marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, _drawn()))
+            (first,) = marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()
+        torchs, (version, words, spare), numpys = json.loads(first)
         torch.set_rng_state(torch.tensor(torchs, dtype=torch.uint8, device="cpu"))
         random.setstate((version, tuple(words), spare))
         np.random.set_state(numpys)
-        self.generators = Generators()
+        return Generators()
 
-    def is_as_at_first(self, moment: int) -> bool:
-        """Whether the global generators are as they were when this was first asked of that moment."""
-        return self._first(moment, now := _drawn()) == now
+    def _next_step(self) -> int:
+        return self._optimizer.steps + self._optimizer.steps_under_way + 1
 
-    def _first(self, epoch: int, now: str) -> str:
-        key = self._stream, epoch
+    def _after(self, step: int) -> Place:
+        last = f"SELECT {', '.join(Place._fields)} FROM marks WHERE stream = ? AND step <= ? ORDER BY step DESC LIMIT 1"
         with self._marks() as marks:
-            marks.execute("INSERT OR IGNORE INTO draws VALUES (?, ?, ?)", (*key, now))
-            return str(marks.execute("SELECT generators FROM draws WHERE stream = ? AND epoch = ?", key).fetchone()[0])
+            return Place(*marks.execute(last, (self._stream, step)).fetchone())
 
-    def read(self, epoch: int, loader: Iterable[Any]) -> Iterator[Any]:
-        """Gives an epoch's batches, in the order that they first had."""
-        self.open(epoch)
-        batches, end = iter(loader), object()
-        while True:
-            with self.generators.lent():
-                batch = next(batches, end)
-            if batch is end:
-                self.epoch_read = epoch
-                return
-            yield batch
+    def _value(self, query: str) -> Any:
+        with self._marks() as marks:
+            return (marks.execute(query, (self._stream,)).fetchone() or [None])[0]
 
     @contextlib.contextmanager
     def _marks(self) -> Iterator[sqlite3.Connection]:
@@ -106,56 +193,3 @@ class Order:
                 yield marks
         except sqlite3.Error as error:
             raise Error(f"the place in this dataset cannot be kept in {self._path}: {error}") from error
-
-
-class Bookmark(Order):
-    """Notes in the peer's folder how far each step has read. A machine's trainers have a folder each.
-
-    `place` begins where the steps that are in the model have left it, or at `first` if the folder knows of none.
-    """
-
-    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
-        super().__init__(peer, dataset)
-        status, self._optimizer = peer.status(), optimizer
-        with self._marks() as marks:
-            marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
-            marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?)", (self._stream, *first))
-        step = optimizer.steps
-        self.first, self.place = self._after(0), self._after(step)
-        # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
-        # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
-        is_unbegun = status.ready and not (status.begun or status.handed_in) and status.step <= optimizer.next_step
-        self._standing = step + 1, self._after(step + (not is_unbegun))
-
-    def note(self) -> None:
-        """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
-        step = self._next_step()
-        place = max(self.place, self._standing[1]) if step == self._standing[0] else self.place
-        with self._marks() as marks:
-            marks.execute("DELETE FROM marks WHERE stream = ? AND step >= ?", (self._stream, step))  # as after a rewind
-            marks.execute("INSERT INTO marks VALUES (?, ?, ?, ?)", (self._stream, step, *place))
-
-    def is_past(self, start: Place) -> bool:
-        """Whether a batch that starts there has been read before."""
-        self.advance(start)
-        return self.place > start
-
-    def advance(self, place: Place) -> bool:
-        """Moves to the end of a batch, and says whether that batch is a new one."""
-        if self._next_step() > self._standing[0]:
-            self.place = max(self.place, self._standing[1])
-        is_new, self.place = place > self.place, max(place, self.place)
-        return is_new
-
-    def furthest(self) -> int:
-        """The most samples that any step has ended on, in any epoch."""
-        with self._marks() as marks:
-            return int(marks.execute("SELECT MAX(samples) FROM marks WHERE stream = ?", (self._stream,)).fetchone()[0])
-
-    def _next_step(self) -> int:
-        return self._optimizer.steps + self._optimizer.steps_under_way + 1
-
-    def _after(self, step: int) -> Place:
-        last = "SELECT epoch, samples FROM marks WHERE stream = ? AND step <= ? ORDER BY step DESC LIMIT 1"
-        with self._marks() as marks:
-            return Place(*marks.execute(last, (self._stream, step)).fetchone())
