@@ -39,7 +39,7 @@ type commands struct {
 	Checkpoints   checkpointsCommand   `cmd:"" help:"List a run's checkpoints, to which it can be rewound."`
 	Doctor        doctorCommand        `cmd:"" help:"Check this machine's port, link, disk and socket buffers, and say what to change."`
 	Plan          planCommand          `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`
-	Lab           labCommands          `cmd:"" help:"Run swarms on an emulated network, and judge them."`
+	Lab           labCommands          `cmd:"" hidden:"" help:"Run swarms on an emulated network, and judge them."`
 	Init          initCommand          `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
 	Invite        inviteCommand        `cmd:"" help:"Print another invite for volunteers."`
 	Publish       publishCommand       `cmd:"" help:"Sign a folder of code for the run, so that volunteers need only the invite."`
