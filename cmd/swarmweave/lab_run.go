@@ -21,7 +21,7 @@ type labRunCommand struct {
 	// journal/14-measuring-the-pipeline.md.
 	Placement    string `group:"For comparison" enum:"planned,random" default:"planned" help:"planned, or random to place the peers by chance."`
 	Microbatches string `group:"For comparison" enum:"weighted,equal" default:"weighted" help:"weighted, or equal to give all peers of a stage as many."`
-	Product      string `group:"For comparison" type:"existingfile" placeholder:"FILE" help:"Run the peers, coordinators and archive of another build of swarmweave, with this one's trainers and judge."`
+	Product      string `group:"For comparison" placeholder:"FILE" help:"Run the peers, coordinators and archive of another build of swarmweave, with this one's trainers and judge."`
 
 	Scale       *float64 `group:"Instead of the scenario's" help:"How many times as large the true sizes and rates are. Only slow_share depends on it."`
 	Seed        *uint64  `group:"Instead of the scenario's" help:"The seed."`

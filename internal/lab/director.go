@@ -40,7 +40,9 @@ type director struct {
 	piped    int // the latest step whose microbatches have begun
 	seen     []cast.Sighting
 	finished finished
-	strikes  cast.Strikes
+	// firstHistories name each stage's first weights.
+	firstHistories map[int]string
+	strikes        cast.Strikes
 	// relieved is when the swarm last got a reason to make progress: a new round, or the end of a fault.
 	relieved time.Time
 }
@@ -48,7 +50,7 @@ type director struct {
 func newDirector(ctx context.Context, run Run, c cast.Cast, record *history.Writer) *director {
 	d := &director{
 		Run: run, cast: c, index: map[string]int{}, record: record, began: time.Now(),
-		round: newRound(0, 0), seen: make([]cast.Sighting, len(c)), finished: finished{},
+		round: newRound(0, 0), seen: make([]cast.Sighting, len(c)), finished: finished{}, firstHistories: map[int]string{},
 	}
 	for i, host := range c {
 		d.index[host.Name] = i
@@ -124,6 +126,8 @@ func (d *director) observe(event history.Event) {
 		seen.Running = true
 	case history.Ready, history.HandIn:
 		seen.Stage = event.Stage
+	case history.Founded:
+		d.firstHistories[event.Stage] = event.Message
 	case history.Worked:
 		d.finished.add(event.Step, d.index[event.Name], len(event.Passes.Backward))
 	case history.Began:

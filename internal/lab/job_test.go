@@ -15,16 +15,21 @@ import (
 
 var onlyAborts = regexp.MustCompile(`error: \d+ of \d+ rounds did not commit; see the logs\n$`)
 
+func mustOnlyHaveAborted(t *testing.T, out string, printed []byte, err error) (report check.Report) {
+	t.Helper()
+	if !onlyAborts.Match(printed) {
+		mustHavePassed(t, printed, err)
+	}
+	testkit.Check(t, json.Unmarshal(testkit.Must(os.ReadFile(filepath.Join(out, check.ReportName))), &report))
+	return report
+}
+
 func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
 	// A peer whose link reads low on a busy machine would be rested, or own no slice, and so could not misbehave.
 	printed, err := labRun(t, "bad-volunteers-16.yaml", out, "--placement", "random", "--slices", "equal").CombinedOutput()
-	if !onlyAborts.Match(printed) {
-		mustHavePassed(t, printed, err)
-	}
-	var report check.Report
-	testkit.Check(t, json.Unmarshal(testkit.Must(os.ReadFile(filepath.Join(out, check.ReportName))), &report))
+	report := mustOnlyHaveAborted(t, out, printed, err)
 	// A step aborts if one stage loses a share of its microbatches, or weighs them falsely. A lying owner does neither.
 	spoilt := []uint64{11} // by the kill
 	for _, bad := range report.Misbehaved {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -138,9 +139,13 @@ func (run Run) rigConfig() (rig.Config, error) {
 	if err != nil {
 		return rig.Config{}, fmt.Errorf("find this program, to run it as peers: %w", err)
 	}
+	product, err := exec.LookPath(cmp.Or(run.Product, binary))
+	if err != nil {
+		return rig.Config{}, fmt.Errorf("--product must name a build of swarmweave: %w", err)
+	}
 	config := rig.Config{
 		Scenario: run.Scenario, Cast: cast.New(run.Scenario, run.Machines.Count()),
-		Binary: binary, Product: cmp.Or(run.Product, binary), Logs: filepath.Join(run.Out, "logs"),
+		Binary: binary, Product: product, Logs: filepath.Join(run.Out, "logs"),
 		Tunnels: run.Machines.Tunnels(), Machine: run.Machines.Index, Loopback: run.Loopback,
 	}
 	if err := os.MkdirAll(config.Logs, 0o750); err != nil {

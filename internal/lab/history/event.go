@@ -43,6 +43,8 @@ const (
 	// Reply is the end of either request, timed when it arrived: Op, Code, Message, HandIn,
 	// Receipt and, if it named a result, ResultHash.
 	Reply Kind = "reply"
+	// Founded is a trainer's word that its Stage has first weights. The Message is the history that names them.
+	Founded Kind = "founded"
 	// Loaded and Saved are a trainer taking and giving its stage's State after Step. Each state that the archive has
 	// at the end counts as Loaded by it.
 	Loaded Kind = "loaded"

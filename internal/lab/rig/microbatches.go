@@ -76,7 +76,8 @@ func (t *trainee) beginWork(step uint64) {
 	t.shifts[step] = s
 	stage := &stageModel{trainee: t, request: ctx, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
 	client := t.client
-	if client.State, client.Sketch, client.Repeats = t.model.at, t.sketch(), true; client.State != nil {
+	client.State, client.History, client.Sketch, client.Repeats = t.model.at, t.model.history(), t.sketch(), true
+	if client.State != nil {
 		stage.Base = &client.State.Step
 	}
 	t.errands.Go(func() {

@@ -16,8 +16,10 @@ import (
 
 // A model is a trainee's weights, in a scenario with state_mb. It is only in memory, so each life begins without.
 type model struct {
-	at     *trainer.State // nil until it has one
-	state  history.State
+	at    *trainer.State // nil until it has one
+	state history.State
+	// first is the history that names the first weights which it has loaded, if the ledger names any.
+	first  string
 	saving sync.WaitGroup // one state at a time
 	// rests tells the save that may wait, if there is one, whether the run rests here.
 	rests     chan bool
@@ -28,6 +30,14 @@ type model struct {
 	diverged  bool
 	// retakes counts the gradients that were computed for a stage which the peer had left.
 	retakes atomic.Int64
+}
+
+// history goes with each request that names the state.
+func (m *model) history() string {
+	if m.at == nil || m.at.Step > 0 {
+		return ""
+	}
+	return m.first
 }
 
 func (t *trainee) hasModel() bool { return t.rig.Scenario.Work.StateMB > 0 }
@@ -89,14 +99,17 @@ func (t *trainee) finish() {
 // follow asks for one thing to do with its state, and does it.
 func (t *trainee) follow(ask func(trainer.Client, context.Context) (trainer.Reply, error)) (trainer.Reply, error) {
 	client := t.client
-	client.State = t.model.at
+	client.State, client.History = t.model.at, t.model.history()
 	reply, err := ask(client, t.ctx)
 	switch {
 	case err != nil:
 	case reply.Current:
 		t.saveIfAsked(reply)
+	case reply.State != nil && reply.Save: // no disk has first weights any more
+		t.model.saving.Wait()
+		t.model.at, err = nil, t.offerFirst(reply.State.Stage)
 	case reply.State != nil:
-		t.load(*reply.State)
+		t.load(reply)
 	default:
 		t.replay(reply)
 	}
@@ -108,7 +121,8 @@ func (t *trainee) stateEvent(kind history.Kind) history.Event {
 	return history.Event{Kind: kind, Name: t.peer.Name, ID: t.status.Load().ID, Stage: at.Stage, Step: at.Step, State: t.model.state}
 }
 
-func (t *trainee) load(given trainer.State) {
+func (t *trainee) load(reply trainer.Reply) {
+	given := reply.State
 	t.model.endWait(false)
 	t.model.appliedAt = time.Now()
 	t.model.saving.Wait()
@@ -120,7 +134,7 @@ func (t *trainee) load(given trainer.State) {
 		}
 	}
 	t.model.at, t.model.state = &trainer.State{Stage: given.Stage, Step: given.Step}, state
-	t.model.diverged = false
+	t.model.first, t.model.diverged = reply.History, false
 	t.rig.tell(t.stateEvent(history.Loaded))
 }
 
@@ -175,7 +189,7 @@ func (t *trainee) saveIfAsked(reply trainer.Reply) {
 	t.model.endWait(false)
 	t.model.saving.Wait()
 	client, saved, rests := t.client, t.stateEvent(history.Saved), make(chan bool, 2)
-	client.State, client.Sketch = t.model.at, t.sketch()
+	client.State, client.History, client.Sketch = t.model.at, t.model.history(), t.sketch()
 	if t.model.rests = rests; reply.SaveMayWait {
 		time.AfterFunc(3*t.model.stepTook, func() { rests <- true })
 	} else {
@@ -186,7 +200,7 @@ func (t *trainee) saveIfAsked(reply trainer.Reply) {
 		case <-t.ctx.Done():
 		case isDue := <-rests:
 			if isDue {
-				t.save(client, saved)
+				_ = t.save(client, saved) // a save may be skipped
 			}
 		}
 	})
@@ -199,15 +213,20 @@ func (m *model) endWait(rests bool) {
 	}
 }
 
-// savesAtOnce bounds the lab's memory, as all trainees make first weights at the start.
+// savesAtOnce bounds the lab's memory, as many trainees may be asked in one step.
 var savesAtOnce = make(chan struct{}, 16)
 
-func (t *trainee) save(client trainer.Client, saved history.Event) {
+func (t *trainee) save(client trainer.Client, saved history.Event) error {
 	savesAtOnce <- struct{}{}
 	defer func() { <-savesAtOnce }()
 	path := filepath.Join(t.rig.inputs.folder, fmt.Sprintf("state-%d-%d", t.host, t.life))
 	defer os.Remove(path)
-	if saved.State.WriteFile(path, t.rig.Scenario.Work.StateMB) == nil && client.Save(t.ctx, path) == nil {
-		t.rig.tell(saved)
+	if err := saved.State.WriteFile(path, t.rig.Scenario.Work.StateMB); err != nil {
+		return err
 	}
+	if err := client.Save(t.ctx, path); err != nil {
+		return err
+	}
+	t.rig.tell(saved)
+	return nil
 }

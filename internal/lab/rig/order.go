@@ -21,6 +21,9 @@ const (
 	Join Verb = iota + 1
 	// Look asks the peers that can answer for their status.
 	Look
+	// SaveFirst has the trainers of Hosts save first weights. Begin gives those to all, under the names Histories.
+	SaveFirst
+	Begin
 	// CopyDisks takes the copies from which `disk: old` restarts.
 	CopyDisks
 	// Prepare makes the inputs of Step, and returns when they are ready. PrepareAhead does so only where there is room
@@ -41,12 +44,13 @@ const (
 // An Order goes to every rig of a run, and each does the part that concerns its own hosts. It can name only hosts
 // and faults of the scenario that the rig has loaded for itself: no program, path or argument.
 type Order struct {
-	Verb   Verb
-	Step   uint64
-	Hosts  []int
-	Flaws  map[int]scenario.Flaw // by host
-	Invite string
-	Strike cast.Strike
+	Verb      Verb
+	Step      uint64
+	Hosts     []int
+	Flaws     map[int]scenario.Flaw // by host
+	Invite    string
+	Histories map[int]string // by stage
+	Strike    cast.Strike
 }
 
 // Statuses answer Look, by host.
@@ -67,6 +71,10 @@ func (r *Rig) Obey(ctx context.Context, order Order) (Statuses, error) {
 		return nil, r.join(order.Hosts, order.Invite)
 	case Look:
 		return r.look(ctx), nil
+	case SaveFirst:
+		return nil, r.saveFirst(ctx, order.Hosts)
+	case Begin:
+		r.begin(order.Histories)
 	case CopyDisks:
 		return nil, r.copyDisks()
 	case Prepare:

@@ -52,6 +52,10 @@ type Rig struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	// firstHistories, by stage, may be read once begun is closed.
+	firstHistories map[int]string
+	begun          chan struct{}
+
 	oldLedgers atomic.Int64 // how often a coordinator was given an old disk
 
 	mu      sync.Mutex
@@ -67,7 +71,7 @@ const maxSocketPathBytes = 103
 
 // New brings up the network. With several machines it waits for all of them.
 func New(config Config) (*Rig, error) {
-	r := &Rig{Config: config, rounds: newRounds(), latest: map[int]*process{}, heals: map[int][]func(){}}
+	r := &Rig{Config: config, rounds: newRounds(), begun: make(chan struct{}), latest: map[int]*process{}, heals: map[int][]func(){}}
 	var err error
 	if r.sweeper, err = sweep.Start(command(r.Binary, "lab", "sweep")); err != nil {
 		return nil, err

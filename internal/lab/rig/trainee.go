@@ -30,6 +30,8 @@ type trainee struct {
 	cancel context.CancelFunc
 	// life counts the restarts. Each life computes other gradients.
 	life int
+	// isStarter says that this life began before round 1.
+	isStarter bool
 	// step is the latest that it has taken part in, in this life or an earlier one.
 	step     atomic.Uint64
 	asked    uint64 // the latest step whose result it has asked for
@@ -50,7 +52,7 @@ func (r *Rig) newTrainee(p, previous *process) *trainee {
 		rig: r, host: p.host, peer: r.Cast[p.host], done: make(chan struct{}), prepared: map[uint64]*input{}, shifts: map[uint64]*shift{},
 		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName)},
 	}
-	t.client.Device = &t.device
+	t.client.Device, t.isStarter = &t.device, r.rounds.current().step == 0
 	t.ctx, t.cancel = context.WithCancel(p.ctx)
 	if previous != nil {
 		t.life = previous.trainee.life + 1
@@ -71,7 +73,14 @@ func (t *trainee) run() {
 		}
 	}
 	t.askForResult(t.step.Load())
+	hasFirstWeights := t.rig.Scenario.Work.HasFirstWeights()
+	if hasFirstWeights {
+		t.giveRecipe()
+	}
 	t.showSpeed()
+	if hasFirstWeights {
+		t.awaitFirst()
+	}
 	t.catchUp()
 	for step := uint64(0); ; {
 		round, ok := t.rig.rounds.after(t.ctx, step)
@@ -125,7 +134,7 @@ func (t *trainee) train(round round) string {
 	for (code != trainer.CodeStale || suitsAnyStage) && t.awake() && !round.isOver() {
 		tried = true
 		code = t.ask(handIn, trainer.OpAverage, func(client trainer.Client) (trainer.Reply, error) {
-			client.State, client.Sketch = t.model.at, t.sketch()
+			client.State, client.History, client.Sketch = t.model.at, t.model.history(), t.sketch()
 			if t.hasModel() { // which reads the result before the input is used again
 				client.Output = path
 			}

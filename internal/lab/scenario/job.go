@@ -20,6 +20,10 @@ const Float32 Codec = "float32"
 // IsRealJob reports whether steps are scored from end to end, and gradients are as noisy as their microbatches are few.
 func (w Work) IsRealJob() bool { return w.MicrobatchTokens > 0 }
 
+// HasFirstWeights reports whether the ledger names the states of step 0, so that whoever comes later must fetch a state.
+// Otherwise any trainer makes them for nothing, as long as the run is young enough to replay.
+func (w Work) HasFirstWeights() bool { return w.IsRealJob() && w.StateMB > 0 }
+
 // HasBarrier reports whether a round opens only when all have the last one's result. Real training has no such thing.
 func (w Work) HasBarrier() bool { return !w.NoBarrier && !w.IsRealJob() }
 
