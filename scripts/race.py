@@ -56,8 +56,8 @@ class BarePeer(Swarmweave):
     def round(self, step):
         tensors, reply = vectors.named(self.tensors), {}
         with self.peer.packed(tensors, WEIGHT) as hand_in:
-            yield lambda: reply.update(self.peer.client.call("average", step=step, **hand_in))
-        self.peer.unpack(reply["result"], tensors)
+            yield lambda: reply.update(self.peer.client.call("average", step=step, checks=True, **hand_in))
+        self.peer.unpack(reply["result"], tensors, reply["result_sum"])
 
 
 class Gloo:

@@ -29,7 +29,7 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 	defer context.AfterFunc(ctx, hangUp)()
 
 	request.State, request.History, request.Sketch, request.Output = c.State, c.History, c.Sketch, c.Output
-	request.Folder = c.Folder
+	request.Folder, request.Checks = c.Folder, c.Checks
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
 		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
 	}

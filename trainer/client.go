@@ -18,7 +18,7 @@ type Client struct {
 	OnEvent func(Reply)
 	// State, if set, is the one that the trainer has. Hand-ins then count only in its stage.
 	State *State
-	// Stage, if set, is the one that the hand-ins of a trainer without a State are for. They count there or not at all.
+	// Stage, if set, is the one that the hand-ins of a trainer without a State are for. A run of several needs it.
 	Stage *uint32
 	// History, if set, is that of the reply or receipt which led to State. A State of a lost step is then refused.
 	History string
@@ -37,13 +37,15 @@ type Client struct {
 	Folder string
 	// Since, if set, goes with a recipe, as in a Request.
 	Since *uint64
-	// Onlooker is for a program that watches a peer, and is not its trainer.
-	Onlooker bool
+	// Names, if set, go with a hand-in, as in a Request.
+	Names []string
+	// Checks says that the trainer calls Holds on whatever it reads from a reply's files, which spares it a copy.
+	Checks bool
 }
 
 // Status asks the peer about itself.
 func (c Client) Status(ctx context.Context) (Status, error) {
-	reply, err := c.call(ctx, Request{Op: OpStatus, Onlooker: c.Onlooker}, nil)
+	reply, err := c.call(ctx, Request{Op: OpStatus}, nil)
 	if err != nil {
 		return Status{}, err
 	}
@@ -60,7 +62,7 @@ func (c Client) Average(ctx context.Context, step uint64, input string, weight f
 	if c.Loss != nil && (math.IsNaN(float64(*c.Loss)) || math.IsInf(float64(*c.Loss), 0)) {
 		c.Loss = nil // JSON has no such number
 	}
-	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss, Stage: c.Stage}, nil)
+	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss, Stage: c.Stage, Names: c.Names}, nil)
 }
 
 // Result waits for a step's outcome without handing anything in, and fetches the average if need be.

@@ -33,8 +33,6 @@ type Request struct {
 	Weight float64 `json:"weight,omitempty"`
 	// Loss, with a hand-in, is the mean over its samples. It is optional, and only shown to the organiser.
 	Loss *float32 `json:"loss,omitempty"`
-	// Onlooker, with a status, says that no trainer will read the reply, which is therefore no word of a move.
-	Onlooker bool `json:"onlooker,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
 	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.
@@ -43,6 +41,11 @@ type Request struct {
 	Trainers uint8 `json:"trainers,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
+	// Names, with a hand-in, has one of the trainer's choice for each input that went into it. See a reply's Counted.
+	Names []string `json:"names,omitempty"`
+	// Checks says that the trainer compares what it reads from a reply's files with their sums. It is then given files on
+	// the peer's disk. Any other is given a copy in sealed memory, or is refused where it could not open that.
+	Checks bool `json:"checks,omitempty"`
 	// Bytes, with a save that has no Input, is the length of the state. It follows on the connection, after EventReady.
 	Bytes int64 `json:"bytes,omitempty"`
 	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
@@ -51,13 +54,14 @@ type Request struct {
 	Folder string `json:"folder,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
-	// Stage, with a hand-in that has no State, is the only one in which it may count. Without it,
-	// the first hand-in after a move is stale.
+	// Stage, with a hand-in that has no State, is the only one in which it may count. A run of several stages
+	// requires it, unless the hand-in has no weight, or follows the step's tasks.
 	Stage *uint32 `json:"stage,omitempty"`
 	// LearningRateFactor, with a hand-in of local steps, is the one that they had. It counts in no step with another.
 	LearningRateFactor float64 `json:"learning_rate_factor,omitempty"`
-	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional,
-	// except at step 0 of a stage whose recipe has settings. With no State, it is that of the step before a hand-in's.
+	// History is that of the last receipt applied to State, or else that with which State was loaded. With no State, it
+	// is that of the step before a hand-in's, or NoHistory. It is required at step 0 of a stage whose recipe has settings,
+	// and for any step that was decided after a restore or a forced start.
 	History string `json:"history,omitempty"`
 	// Sketch, with a hand-in, a save or a request for microbatches, shows which weights State really has.
 	Sketch []SketchPart `json:"sketch,omitempty"`
@@ -78,6 +82,12 @@ type Request struct {
 
 // IsStreamed reports whether bytes follow the request.
 func (r Request) IsStreamed() bool { return r.Op == OpSave && r.Input == "" && r.Bytes > 0 }
+
+// NoHistory is the History of a hand-in whose values rest on no earlier average.
+const NoHistory = "none"
+
+// A hand-in may have MostNames, of LongestNameBytes each.
+const MostNames, LongestNameBytes = 64, 64
 
 // LongestDatasetBytes bounds a request's Dataset and its Description.
 const LongestDatasetBytes = 200
@@ -120,7 +130,9 @@ type Reply struct {
 	// HandIn names the data that counts for this step: the first that the peer accepted.
 	HandIn string `json:"hand_in,omitempty"`
 	// Given names this request's own input, if the peer has read it. That counts only if HandIn is the same.
-	Given   string   `json:"given,omitempty"`
+	Given string `json:"given,omitempty"`
+	// Counted has the Names of this peer's inputs that are in the Receipt's average, whichever requests gave them.
+	Counted []string `json:"counted,omitempty"`
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Result names a read-only file that holds the committed average.
 	Result string `json:"result,omitempty"`
@@ -236,6 +248,8 @@ type State struct {
 	Step  uint64 `json:"step"`
 	// Path, in a reply, names a read-only file with the bytes that a trainer saved. Without one, start afresh.
 	Path string `json:"path,omitempty"`
+	// Sum is for that file what a ResultSum is for a result's: see Holds.
+	Sum string `json:"sum,omitempty"`
 	// Checked, in a reply, comes with a state of step 0 that was made from the organiser's file.
 	Checked *Checked `json:"checked,omitempty"`
 }

@@ -32,6 +32,9 @@ type publishCommand struct {
 	Python  string   `safeguard:"" placeholder:"VERSION" help:"The Python to run it on, such as 3.12. The default is: any from 3.11 on."`
 	Exclude []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Also leave out files and folders with such a name or path, as '*.csv' or data. Hidden files and keys always are."`
 	Include []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Send files with such a name or path although they are no text, and so may hide a secret. FILE:LINE sends a line that only looks like a password in a URL."`
+	// Off by default, as nothing shows that another script computes the same loss. Turn it on for volunteers whose
+	// hardware needs their own, and whom you trust with that (journal/583-only-the-published-code.md).
+	OwnScripts bool `help:"Let volunteers train with scripts of their own too. Nothing checks that those compute the same loss."`
 	// Off by default, as it publishes nothing. Turn it on to see what volunteers would get (journal/212-published-code.md).
 	DryRun bool `safeguard:"" help:"Only list the files, and pin the requirements."`
 }
@@ -68,7 +71,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	digest := sha256.Sum256(signed)
-	return c.change(ctx, controls.Change{Edition: &controls.Edition{Code: digest[:]}}, "The code runs from")
+	return c.change(ctx, controls.Change{Edition: &controls.Edition{Code: digest[:], OwnScripts: c.OwnScripts}}, "The code runs from")
 }
 
 // store waits a little for the socket, as a run's first code is published just after its coordinator is started.

@@ -112,7 +112,7 @@ func peerStatus(ctx context.Context, dir string) (trainer.Status, error) {
 	const patience = 3 * time.Second // a peer answers from memory, but not before it has enrolled
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	status, err := trainer.Client{Socket: filepath.Join(dir, trainer.SocketName), Onlooker: true}.Status(ctx)
+	status, err := trainer.Client{Socket: filepath.Join(dir, trainer.SocketName)}.Status(ctx)
 	if ctx.Err() != nil {
 		return status, fmt.Errorf("the peer there has not joined a run yet, or is paused (see its log): %w", err)
 	}

@@ -61,6 +61,7 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 	if err != nil {
 		return err
 	}
+	config.Launches = len(c.Script) == 0
 	v := volunteer.Volunteer{
 		Peer:   func(ctx context.Context) error { return peer.Run(ctx, config) },
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },

@@ -20,6 +20,8 @@ const mostBoundaries = 3
 // An Edition is published code, or else the last one's code with the recipe that one peer's trainer is about to give.
 type Edition struct {
 	Code []byte `json:"code,omitempty"`
+	// OwnScripts, with Code, lets volunteers train with others.
+	OwnScripts bool `json:"own_scripts,omitempty"`
 	// RecipeFrom is a peer's ID or name. A coordinator looks the Author up by it.
 	RecipeFrom string `json:"recipe_from,omitempty"`
 	Author     uint64 `json:"-"`
@@ -51,11 +53,11 @@ func (c Change) fitEdition(old *pb.Controls) error {
 func (c Change) changeEdition(next *pb.Controls) {
 	switch {
 	case c.Edition != nil:
-		code := c.Edition.Code
-		if code == nil {
-			code = cmp.Or(next.Coming, next.Edition).GetCode()
+		code, only := c.Edition.Code, !c.Edition.OwnScripts
+		if last := cmp.Or(next.Coming, next.Edition); code == nil {
+			code, only = last.GetCode(), last.GetOnlyPublished()
 		}
-		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: code, Author: c.Edition.Author, Id: c.Edition.ID}
+		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: code, OnlyPublished: only, Author: c.Edition.Author, Id: c.Edition.ID}
 		next.Editions = append(slices.Clone(next.Editions), next.Coming)
 	case c.BackTo != nil && *c.BackTo == next.Edition.GetNumber():
 		next.Coming = nil

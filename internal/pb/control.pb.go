@@ -712,7 +712,9 @@ type Schedule struct {
 	// Only in a large stage.
 	Excerpt *Schedule_Excerpt `protobuf:"bytes,43,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
 	// How many of the plan's seats are of peers that are there only to aggregate.
-	Aggregators   uint32 `protobuf:"varint,230,opt,name=aggregators,proto3" json:"aggregators,omitempty"`
+	Aggregators uint32 `protobuf:"varint,230,opt,name=aggregators,proto3" json:"aggregators,omitempty"`
+	// The run has other stages.
+	HasSiblings   bool `protobuf:"varint,580,opt,name=has_siblings,json=hasSiblings,proto3" json:"has_siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +901,13 @@ func (x *Schedule) GetAggregators() uint32 {
 		return x.Aggregators
 	}
 	return 0
+}
+
+func (x *Schedule) GetHasSiblings() bool {
+	if x != nil {
+		return x.HasSiblings
+	}
+	return false
 }
 
 // An Estimate is what is believed of a peer's links, in bytes a second. The peer keeps it for the next conductor.
@@ -3353,7 +3362,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xeb\b\n" +
+	"patienceMs\"\x8f\t\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3378,7 +3387,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
 	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x12!\n" +
-	"\vaggregators\x18\xe6\x01 \x01(\rR\vaggregators\x1ap\n" +
+	"\vaggregators\x18\xe6\x01 \x01(\rR\vaggregators\x12\"\n" +
+	"\fhas_siblings\x18\xc4\x04 \x01(\bR\vhasSiblings\x1ap\n" +
 	"\aExcerpt\x12\x16\n" +
 	"\x06places\x18\x01 \x03(\rR\x06places\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x125\n" +

@@ -590,7 +590,9 @@ type Edition struct {
 	// Every step from this one on has had published code, if this edition has.
 	PublishedFrom uint64 `protobuf:"varint,620,opt,name=published_from,json=publishedFrom,proto3" json:"published_from,omitempty"`
 	// Random, as a restored ledger gives numbers out again. It is 0 in edition 0, and in those of older releases.
-	Id            uint64 `protobuf:"fixed64,760,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,760,opt,name=id,proto3" json:"id,omitempty"`
+	// No volunteer may train with another script than the code.
+	OnlyPublished bool `protobuf:"varint,580,opt,name=only_published,json=onlyPublished,proto3" json:"only_published,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *Edition) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Edition) GetOnlyPublished() bool {
+	if x != nil {
+		return x.OnlyPublished
+	}
+	return false
 }
 
 // Controls are what the organiser has changed since the run was created: see package controls.
@@ -2009,12 +2018,9 @@ type Dossier struct {
 	// The newest of each stage.
 	Steps []*Testimony `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Those that the organiser has given up.
-	Lost []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
-	// The last steps to which it has led a trainer that names no history.
-	Taught []*Mark    `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
-	Deal   *Testimony `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
-	// The last stage of which its trainer cannot have missed word.
-	KnownStage    *uint32 `protobuf:"varint,6,opt,name=known_stage,json=knownStage,proto3,oneof" json:"known_stage,omitempty"`
+	Lost          []*Testimony     `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	Deal          *Testimony       `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	Named         []*Dossier_Input `protobuf:"bytes,580,rep,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,13 +2076,6 @@ func (x *Dossier) GetLost() []*Testimony {
 	return nil
 }
 
-func (x *Dossier) GetTaught() []*Mark {
-	if x != nil {
-		return x.Taught
-	}
-	return nil
-}
-
 func (x *Dossier) GetDeal() *Testimony {
 	if x != nil {
 		return x.Deal
@@ -2084,11 +2083,11 @@ func (x *Dossier) GetDeal() *Testimony {
 	return nil
 }
 
-func (x *Dossier) GetKnownStage() uint32 {
-	if x != nil && x.KnownStage != nil {
-		return *x.KnownStage
+func (x *Dossier) GetNamed() []*Dossier_Input {
+	if x != nil {
+		return x.Named
 	}
-	return 0
+	return nil
 }
 
 // Credence is what the ledger knows of its own age.
@@ -2617,6 +2616,67 @@ func (x *Account_Line) GetMachines() uint32 {
 	return 0
 }
 
+// An Input is what a trainer has called the inputs of a hand-in.
+type Dossier_Input struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	HandIn        uint64                 `protobuf:"fixed64,2,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
+	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dossier_Input) Reset() {
+	*x = Dossier_Input{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dossier_Input) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dossier_Input) ProtoMessage() {}
+
+func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dossier_Input.ProtoReflect.Descriptor instead.
+func (*Dossier_Input) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *Dossier_Input) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Dossier_Input) GetHandIn() uint64 {
+	if x != nil {
+		return x.HandIn
+	}
+	return 0
+}
+
+func (x *Dossier_Input) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
@@ -2653,7 +2713,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x06R\x06serial\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\tR\x06person\x12\x1b\n" +
-	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\xa5\x01\n" +
+	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\xcd\x01\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\x12\x16\n" +
@@ -2661,7 +2721,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
 	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\x12\x0f\n" +
-	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\"\xc8\a\n" +
+	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\x12&\n" +
+	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\xc8\a\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2852,16 +2913,17 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04mark\x18\x05 \x01(\v2\x13.swarmweave.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12#\n" +
 	"\rdoubtful_from\x18\a \x01(\x04R\fdoubtfulFrom\x12\x14\n" +
-	"\x05dealt\x18\b \x01(\x04R\x05dealt\"\xa6\x02\n" +
+	"\x05dealt\x18\b \x01(\x04R\x05dealt\"\xd0\x02\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
-	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12+\n" +
-	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\x12,\n" +
-	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\x12$\n" +
-	"\vknown_stage\x18\x06 \x01(\rH\x00R\n" +
-	"knownStage\x88\x01\x01B\x0e\n" +
-	"\f_known_stage\"\xdf\x01\n" +
+	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12,\n" +
+	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\x123\n" +
+	"\x05named\x18\xc4\x04 \x03(\v2\x1c.swarmweave.v1.Dossier.InputR\x05named\x1aJ\n" +
+	"\x05Input\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
+	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xdf\x01\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
@@ -2888,7 +2950,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -2918,29 +2980,30 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Receipt_Totals)(nil), // 25: swarmweave.v1.Receipt.Totals
 	(*Receipt_Voter)(nil),  // 26: swarmweave.v1.Receipt.Voter
 	(*Account_Line)(nil),   // 27: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 28: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 29: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 30: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 31: swarmweave.v1.Waiver
-	(*Span)(nil),           // 32: swarmweave.v1.Span
-	(*Verdict)(nil),        // 33: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 34: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 35: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 36: swarmweave.v1.Guard
-	(*Mark)(nil),           // 37: swarmweave.v1.Mark
+	(*Dossier_Input)(nil),  // 28: swarmweave.v1.Dossier.Input
+	(*WeightsFile)(nil),    // 29: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 30: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 31: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 32: swarmweave.v1.Waiver
+	(*Span)(nil),           // 33: swarmweave.v1.Span
+	(*Verdict)(nil),        // 34: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 35: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 36: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 37: swarmweave.v1.Guard
+	(*Mark)(nil),           // 38: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	28, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	29, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	29, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	30, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	30, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	31, // 6: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	32, // 7: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	32, // 8: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	32, // 9: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	33, // 10: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	31, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	32, // 6: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	33, // 7: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	33, // 8: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	33, // 9: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	34, // 10: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	7,  // 11: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	7,  // 12: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	7,  // 13: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
@@ -2955,25 +3018,25 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	24, // 22: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
 	25, // 23: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	7,  // 24: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	34, // 25: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	35, // 26: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	35, // 27: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	35, // 25: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	36, // 26: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	36, // 27: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 28: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	12, // 29: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
 	26, // 30: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	36, // 31: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	37, // 31: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
 	14, // 32: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
 	27, // 33: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
 	19, // 34: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
 	17, // 35: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
 	19, // 36: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
 	17, // 37: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	37, // 38: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	38, // 38: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
 	19, // 39: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
 	19, // 40: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
 	19, // 41: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	37, // 42: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	19, // 43: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	19, // 42: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	28, // 43: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
 	19, // 44: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
 	22, // 45: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
 	4,  // 46: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
@@ -2995,7 +3058,6 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
@@ -3005,7 +3067,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
@@ -93,6 +94,9 @@ func checkRequest(r trainer.Request) error {
 		if err := drift.Check(sketch); err != nil {
 			return err
 		}
+	}
+	if len(r.Names) > trainer.MostNames || slices.ContainsFunc(r.Names, func(name string) bool { return len(name) > trainer.LongestNameBytes }) {
+		return fmt.Errorf("a hand-in may have %d names, of %d bytes each", trainer.MostNames, trainer.LongestNameBytes)
 	}
 	switch r.Op {
 	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial, trainer.OpRecipe:

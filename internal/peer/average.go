@@ -23,7 +23,7 @@ func (c *call) average() (trainer.Reply, error) {
 	if missed, err := c.awaitSeat(); err != nil {
 		return trainer.Reply{}, err
 	} else if missed != nil {
-		if err := c.checkStageOf(missed.Stage); err != nil {
+		if err := c.checkMissed(missed.Stage); err != nil {
 			return trainer.Reply{}, err
 		}
 		return trainer.Reply{Receipt: view.Receipt(missed)}, c.leftOut(missed)
@@ -33,6 +33,9 @@ func (c *call) average() (trainer.Reply, error) {
 	}
 	layout, err := c.awaitStep()
 	if err != nil {
+		return trainer.Reply{}, err
+	}
+	if err := c.checkStageless(); err != nil {
 		return trainer.Reply{}, err
 	}
 	if err := c.awaitPipeline(); err != nil {
@@ -86,6 +89,9 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	c.mu.Unlock()
 	begun := time.Now()
 	file, input, endPreview, err := c.inspect(inspector, layout)
+	if err == nil {
+		c.fileNames(input.HandIn)
+	}
 	input.Sketch, input.Loss, input.Trains = sketchOf(c.Sketch), c.Loss, c.State != nil
 	if gone := c.checkCaller(); gone != nil && file != nil {
 		defer file.Close()
@@ -200,33 +206,11 @@ func (c *call) stale() error {
 	if at := c.basis(); c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
 		return nil
 	}
-	return c.movedTo(c.member.Schedule().Stage, "this peer has been moved, its state has come into doubt, or its local steps had another factor. It is now in")
+	return movedTo(c.member.Schedule().Stage, "this peer has been moved, its state has come into doubt, or its local steps had another factor. It is now in")
 }
 
-// presumeStage has values that name no stage count only in the one that their trainer knows.
-func (c *call) presumeStage() {
-	if c.State == nil && c.Stage == nil && (c.Weight > 0 || c.History != "") {
-		c.Stage = c.knownStage.Load()
-	}
-}
-
-// movedTo is how a trainer comes to know another stage, unless a task names that.
-func (c *call) movedTo(stage uint32, words string) error {
-	c.tellStage(stage)
+func movedTo(stage uint32, words string) error {
 	return failure(trainer.CodeStale, "%s stage %d: catch up, and compute the step again", words, stage)
-}
-
-func (p *Peer) tellStage(stage uint32) {
-	p.knownStage.Store(&stage)
-	p.glimpsedStage.Store(nil)
-}
-
-// enterStage has a trainer that may be computing for either of two stages held to the one that its peer is not in.
-func (p *Peer) enterStage(stage uint32) {
-	if known, glimpsed := p.knownStage.Load(), p.glimpsedStage.Load(); glimpsed != nil && *known == stage {
-		p.knownStage.Store(glimpsed)
-		p.glimpsedStage.Store(known)
-	}
 }
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"time"
 
@@ -53,7 +52,6 @@ func (c *call) run() (trainer.Reply, error) {
 	case trainer.OpDeal:
 		return c.deal()
 	}
-	c.presumeStage()
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err
 	}
@@ -77,12 +75,11 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if err != nil && !errors.As(err, &reply.Error) {
 		reply.Error = failure(trainer.CodeUnavailable, "the peer is stopping; ask for the result of step %d when it is back", c.Step)
 	}
-	if isNews := c.noteKnownStage(reply); isNews || reply.Receipt != nil || reply.State != nil {
-		c.noteTaught(reply)
+	if reply.Receipt != nil || reply.State != nil {
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
 	}
 	if reply.Result != "" {
-		reply.ResultSum, reply.Zeros = fmt.Sprintf("%016x", c.sum), c.zeros
+		reply.ResultSum, reply.Zeros = formatSum(c.sum), c.zeros
 	}
 	c.emit(reply)
 }

@@ -19,6 +19,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 	if err := c.await(func(time.Time) (bool, error) { return c.held.checked, nil }); err != nil {
 		return trainer.Reply{}, err
 	}
+	c.lendState(nil)
 	if c.archivist == nil {
 		c.meetTrainer()
 	}
@@ -81,18 +82,20 @@ func (c *call) apply(leg replica.Leg, reading member.Reading) (_ *trainer.Reply,
 
 func (c *call) load(leg replica.Leg, reading member.Reading) (*trainer.Reply, error) {
 	s, file := leg.File.Snapshot, leg.File.File.(stateFile)
-	damaged := []int{0}
-	if !file.IsDeleted() && !file.IsReplaced() {
-		damaged = audit(reading)
+	path, err := "", error(nil)
+	if file.IsDeleted() || file.IsReplaced() {
+		c.passes(leg.Result, []int{0})
+	} else if path, err = c.deliverState(file.Name(), leg, reading); err != nil {
+		return nil, err
 	}
-	if !c.passes(leg.Result, damaged) {
+	if path == "" {
 		return nil, c.await(func(now time.Time) (bool, error) { return !c.isRereading(now), nil })
 	}
 	if may, err := c.mayLoad(leg.File); !may {
 		return nil, err
 	}
 	c.noteLoad(leg)
-	reply := &trainer.Reply{State: &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: file.Name()}, History: history.Format(s.History), Again: leg.Again}
+	reply := &trainer.Reply{State: &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: path, Sum: formatSum(c.sum)}, History: history.Format(s.History), Again: leg.Again}
 	if s.Step == 0 {
 		reply.History, reply.State.Checked = history.Format(replica.StartOf(s)), c.checked()
 	}

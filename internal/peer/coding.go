@@ -22,7 +22,8 @@ import (
 const decodedResults, decodedBudgetBytes = 3, 4 << 30
 
 type decodedResult struct {
-	*resultstore.File
+	scratch
+	step uint64
 	// toApply is false if it was asked for by its step. Whoever did that may be another than the trainer, and slower.
 	toApply bool
 }
@@ -49,14 +50,16 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 	if err != nil {
 		return "", err
 	}
-	if ready != nil && ready.IsStillSound(time.Now()) {
+	if ready != nil && !c.Checks {
+		ready.File.Remove()
+	} else if ready != nil && ready.IsStillSound(time.Now()) {
 		c.sum = ready.Sum()
-		return c.keepDecoded(ready.File.(*resultstore.File), receipt.Step, layout), nil
+		return c.keepDecoded(ready.File.(*resultstore.File), receipt)
 	} else if ready != nil {
 		c.log.Warn("the disk damaged a decoded result; decoding it again")
 		ready.File.Remove()
 	}
-	file, err := c.results.NewScratch(layout.Plain().Bytes())
+	file, err := c.newScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
 	}
@@ -64,7 +67,7 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 		file.Remove()
 		return "", err
 	}
-	return c.keepDecoded(file, receipt.Step, layout), nil
+	return c.keepDecoded(file, receipt)
 }
 
 func (c *call) decodeInto(file io.WriterAt, receipt *pb.Receipt, result *member.Result, reading member.Reading) (passed bool, _ error) {
@@ -81,7 +84,7 @@ func (c *call) openOutput(layout vector.Layout) (output *os.File) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.member.DecodeLate(output != nil)
+	c.member.DecodeLate(output != nil || !c.Checks)
 	return output
 }
 
@@ -114,12 +117,15 @@ func (p *Peer) checkEarly() {
 }
 
 // keepDecoded makes room among the decoded results for one more, and returns its path.
-func (c *call) keepDecoded(file *resultstore.File, step uint64, layout vector.Layout) string {
+func (c *call) keepDecoded(file scratch, receipt *pb.Receipt) (string, error) {
+	if err := seal(file); err != nil {
+		return "", c.cannotDecode(receipt, err)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held.trimDecoded(layout, decodedResults-1)
-	file.Step, c.held.decoded = step, append(c.held.decoded, decodedResult{file, c.Op != trainer.OpResult})
-	return file.Name()
+	c.held.trimDecoded(allreduce.LayoutOf(receipt, vector.ChunkValues), decodedResults-1)
+	c.held.decoded = append(c.held.decoded, decodedResult{file, receipt.Step, c.Op != trainer.OpResult})
+	return file.Name(), nil
 }
 
 // dropApplied removes the decoded results that the trainer's state contains, which leaves their room for its snapshot.
@@ -127,7 +133,7 @@ func (c *call) dropApplied() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.held.decoded = slices.DeleteFunc(c.held.decoded, func(d decodedResult) bool {
-		applied := d.toApply && c.State != nil && d.Step <= c.State.Step
+		applied := d.toApply && c.State != nil && d.step <= c.State.Step
 		if applied {
 			d.Remove()
 		}

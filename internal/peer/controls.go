@@ -55,10 +55,13 @@ func (c *call) checkEdition() error {
 	if c.held != nil { // or else the call is the peer's own
 		c.noteEdition(c.held)
 	}
-	if computes := c.Op == trainer.OpAverage || c.Op == trainer.OpPipeline; computes && c.State != nil && !c.held.MayCompute(c.Step) {
+	if c.Op != trainer.OpAverage && c.Op != trainer.OpPipeline {
+		return nil
+	}
+	if c.State != nil && !c.held.MayCompute(c.Step) {
 		return errOtherEdition
 	}
-	return nil
+	return c.checkCode()
 }
 
 // mayApply reports whether a step's outcome is for the call's trainer.

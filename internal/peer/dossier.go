@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -41,9 +40,7 @@ type dossier struct {
 	lost             []*pb.Testimony // steps that the organiser has given up
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
 	retraced chan struct{}
-	taught   []*pb.Mark // where it has lately led a trainer that names no history
-	// knownStage is the peer's as of its last reply, since a trainer may outlive its peer.
-	knownStage *uint32
+	named    []*pb.Dossier_Input // the newest hand-ins whose inputs have names
 
 	changedAt time.Time
 	filed     chan struct{} // closed once what has changed is on disk; nil if a write has that already
@@ -115,7 +112,6 @@ func (p *Peer) openDossier() {
 	if err := p.dossier.read(p.config.Dir); err != nil {
 		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
 	}
-	p.knownStage.Store(p.dossier.knownStage)
 }
 
 // read takes what a peer's folder has, if anything.
@@ -129,11 +125,8 @@ func (d *dossier) read(dir string) error {
 		proto.Unmarshal(data[crc32.Size:], &kept) != nil {
 		return cmp.Or(err, errors.New("it is damaged"))
 	}
-	d.plan, d.steps, d.lost, d.taught, d.deal = kept.Plan, kept.Steps, kept.Lost, kept.Taught, kept.Deal
+	d.plan, d.steps, d.lost, d.named, d.deal = kept.Plan, kept.Steps, kept.Lost, kept.Named, kept.Deal
 	d.term = kept.Plan // a conductor does not repeat what it is shown
-	if d.knownStage = kept.KnownStage; d.knownStage == nil && len(d.taught) > 0 {
-		d.knownStage = &d.taught[len(d.taught)-1].Stage // an older release kept only those
-	}
 	return nil
 }
 
@@ -153,7 +146,7 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		}
 		p.mu.Lock()
 		filed := d.filed
-		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Taught: d.taught, Deal: d.deal, KnownStage: d.knownStage})
+		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Named: d.named, Deal: d.deal})
 		d.filed, d.filing, d.filingAt = nil, filed, d.changedAt
 		p.mu.Unlock()
 		if filed == nil && !failing {
@@ -253,79 +246,4 @@ func (p *Peer) setLostResultAside(ctx context.Context, file *resultstore.File, d
 	p.log.Warn("set aside the result of a step that the run has given up. Delete it once you are sure that nobody needs it",
 		"step", file.Step, "path", path, "error", err)
 	return true
-}
-
-// checkUnnamed is for a state that comes without a history, given the ledger's mark for its step. A step that was decided
-// after a restore or a forced start may have been decided twice. Then this peer must itself have led a trainer there.
-func (c *call) checkUnnamed(mark *pb.Mark) error {
-	var doubtfulFrom uint64
-	var taught bool
-	err := c.await(func(time.Time) (bool, error) {
-		d := &c.dossier
-		doubtfulFrom, taught = d.term.GetDoubtfulFrom(), d.hasTaught(mark)
-		return taught || c.epoch != 0, nil // until a conductor is heard, the term may be an earlier life's
-	})
-	if err != nil || taught || doubtfulFrom == 0 {
-		return err
-	}
-	receipt, err := c.readHistory(mark.Stage, mark.Step)
-	if err != nil || receipt.Epoch < doubtfulFrom {
-		return err
-	}
-	return failure(trainer.CodeLostHistory, "step %d of stage %d may have been decided twice, as the run was restored or forced, and the trainer does not show that its "+
-		"state comes from that step and not from a lost one. Keep a copy of the weights, then name their history, or catch up with no state", mark.Step, mark.Stage)
-}
-
-// noteKnownStage takes a reply's word of the stage, and reports whether the disk has yet to have that.
-func (c *call) noteKnownStage(reply trainer.Reply) (isNews bool) {
-	switch status := reply.Status; {
-	case reply.Receipt != nil:
-		c.knownStage.CompareAndSwap(nil, new(uint32(reply.Receipt.Stage)))
-	case status == nil || !status.Joined:
-	case status.Step == 1 && !c.Onlooker: // a run's first plans move its peers about, while their trainers wait
-		c.tellStage(uint32(status.Stage))
-	default:
-		shown := new(uint32(status.Stage))
-		if c.knownStage.CompareAndSwap(nil, shown); !c.Onlooker && *c.knownStage.Load() != *shown {
-			c.glimpsedStage.Store(shown)
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	d, known := &c.dossier, c.knownStage.Load()
-	if isNews = known != nil && (d.knownStage == nil || *d.knownStage != *known); isNews {
-		d.knownStage = known
-		d.change()
-	}
-	return isNews
-}
-
-// noteTaught remembers where a reply leads a trainer that names no history.
-func (c *call) noteTaught(reply trainer.Reply) {
-	const mostTaught = 64
-	mark, text := &pb.Mark{}, reply.History
-	switch {
-	case c.History != "":
-		return
-	case reply.Receipt != nil:
-		mark.Stage, mark.Step, text = uint32(reply.Receipt.Stage), reply.Receipt.Step, reply.Receipt.History
-	case reply.State != nil:
-		mark.Stage, mark.Step = uint32(reply.State.Stage), reply.State.Step
-	}
-	mark.History, _ = strconv.ParseUint(text, 16, 64)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	d := &c.dossier
-	if mark.Step == 0 || d.hasTaught(mark) {
-		return
-	}
-	d.taught = slices.DeleteFunc(d.taught, func(m *pb.Mark) bool { return m.Stage == mark.Stage && m.Step == mark.Step })
-	d.taught = append(d.taught[max(0, len(d.taught)+1-mostTaught):], mark)
-	if d.term.GetDoubtfulFrom() > 0 { // until then it is not worth a write of its own
-		d.change()
-	}
-}
-
-func (d *dossier) hasTaught(mark *pb.Mark) bool {
-	return slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
 }

@@ -115,7 +115,11 @@ func (c *call) initialise(leg replica.Leg) (*trainer.Reply, error) {
 		} else if !read {
 			return nil, c.askAboutFirst(&pb.FirstWeightsRequest{Stage: leg.At.Stage})
 		}
-		state.Path = c.held.weightsPath
+		path, err := c.deliverWeights()
+		if err != nil {
+			return nil, err
+		}
+		state.Path, state.Sum = path, formatSum(c.sum)
 	}
 	c.noteLoad(leg)
 	return &trainer.Reply{State: state, Save: leg.Save, Again: leg.Again}, nil

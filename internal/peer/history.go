@@ -62,35 +62,6 @@ func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
 	return history.MarkOf(receipt), err
 }
 
-// basis is the step whose outcome a request rests on, as far as the trainer says, or nil.
-func (c *call) basis() *pb.Position {
-	if c.State == nil && c.Stage != nil && c.Op == trainer.OpAverage {
-		return &pb.Position{Stage: *c.Stage, Step: c.Step - 1}
-	}
-	return position(c.State)
-}
-
-// checkTrainer refuses a trainer that has another recipe, or whose weights are of a lost step.
-func (c *call) checkTrainer() error {
-	at := c.basis()
-	if err := c.checkAccepted(); err != nil || at.GetStep() == 0 || (c.State == nil && c.History == "") {
-		return err
-	}
-	mark, err := c.markOf(at)
-	if err == nil && c.History == "" {
-		err = c.checkUnnamed(mark)
-	}
-	switch {
-	case errors.Is(err, history.ErrLost), err == nil && c.History != "" && c.History != history.Format(mark.History):
-		return failure(trainer.CodeLostHistory, "the run has no step %d in stage %d from which the trainer's state could come; a restore or a "+
-			"forced start may have lost it. Keep a copy of the weights, then load ones from before the lost steps, or catch up with no state",
-			at.Step, at.Stage)
-	case errors.Is(err, history.ErrTooOld):
-		return nil // no step can be computed on it
-	}
-	return err
-}
-
 // traceFile reports whether a snapshot of an earlier life is of the ledger's history. If not, it sets the file aside.
 func (p *Peer) traceFile(ctx context.Context, file *checkpointstore.File) bool {
 	err := p.trace(ctx, file.Snapshot)

@@ -44,6 +44,7 @@ type holdings struct {
 	// isRecalled says that the organiser has called for another edition since.
 	isRecalled bool
 	decoded    []decodedResult
+	lentState  scratch // the copy that the trainer was last given to load, or nil
 	attendance attendance
 
 	fromOrganiser bool               // the first weights are to be made from the organiser's file

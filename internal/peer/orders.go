@@ -121,7 +121,6 @@ func (p *Peer) noteSchedule() {
 	const mostAddresses = 4096
 	s := p.member.Schedule()
 	p.checkDisk(s.Layout)
-	p.enterStage(s.Stage)
 	if len(p.addresses) > mostAddresses {
 		clear(p.addresses)
 		clear(p.flushedIn)

@@ -62,6 +62,8 @@ type Config struct {
 	UpLimit, DownLimit float32
 	// NoTrainer is for a peer that only aggregates.
 	NoTrainer bool
+	// Launches says that its trainers are started from the run's published code.
+	Launches bool
 	// GiveWay leaves most of the uplink to other traffic, when there is any.
 	GiveWay bool
 	// MemoryBytes bounds all that is held or relayed for others. Parts go to disk before they have filled it.
@@ -90,10 +92,6 @@ type Peer struct {
 	running     sync.WaitGroup
 	unread      atomic.Int32    // files that are being read, or could not be
 	working     context.Context // ends all that is running
-	// knownStage is the one that a trainer was told as it began, or the last of which it cannot have missed word.
-	knownStage atomic.Pointer[uint32]
-	// glimpsedStage is another that a status has shown it since, which it may or may not have heeded.
-	glimpsedStage atomic.Pointer[uint32]
 
 	pumpBell, reportBell, movedBell chan struct{}
 	unfit                           chan error // why the peer cannot take part in this run

@@ -17,6 +17,8 @@ type piping struct {
 	// taskBells wake the trainer's calls, by the parity of their steps, and clockBell the station's clock.
 	taskBells [2]chan struct{}
 	clockBell chan struct{}
+	// tasked has, likewise, the stage whose microbatches the trainer was last given.
+	tasked [2]*pb.Position
 }
 
 func newPiping(id, life uint64) piping {

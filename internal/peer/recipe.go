@@ -70,6 +70,9 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 		if c.Code != hex.EncodeToString(packed.Code) {
 			return nil, nil, errChanged
 		}
+		if len(c.Recipe) > 0 && c.Code == "" && c.bars(edition) {
+			return nil, nil, status.Error(codes.FailedPrecondition, onlyPublished)
+		}
 		if reply, err = askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed); !reply.GetAwaited() {
 			return reply, edition, err
 		}
@@ -110,6 +113,23 @@ func (h *holdings) whyOut() string {
 		return ""
 	}
 	return h.refusal
+}
+
+const onlyPublished = "this run trains only with its published code: start `swarmweave volunteer` with no script, " +
+	"or have the organiser publish again with --own-scripts"
+
+// bars reports whether an edition has no place for a script of this peer's own. An archive's computes no gradient.
+func (p *Peer) bars(edition *pb.Edition) bool {
+	return edition.GetOnlyPublished() && !p.config.Launches && p.archivist == nil
+}
+
+// checkCode is for trainers that give no recipe, or have given theirs before the code was published.
+func (c *call) checkCode() error {
+	s := c.member.Schedule()
+	if s != nil && c.Step >= s.Step && c.bars(s.Edition) && len(c.held.accepted.GetCode()) == 0 {
+		return failure(trainer.CodeWrongRecipe, onlyPublished)
+	}
+	return nil
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.

@@ -48,7 +48,7 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 	reply.Receipt = view.Receipt(receipt)
 	switch me := c.memberOf(receipt); {
 	case me != nil:
-		reply.HandIn = identity.FormatID(me.HandIn)
+		reply.HandIn, reply.Counted = identity.FormatID(me.HandIn), c.namesIn(me.HandIn)
 	case receipt.Aborted != "":
 		return reply, failure(trainer.CodeAborted, "step %d was aborted: %s", c.Step, receipt.Aborted)
 	case c.Op == trainer.OpAverage:
@@ -80,7 +80,7 @@ func (c *call) checkStageOf(stage uint32) error {
 	if c.Op != trainer.OpAverage || meant == nil || *meant == stage {
 		return nil
 	}
-	return c.movedTo(stage, "this peer has been moved to")
+	return movedTo(stage, "this peer has been moved to")
 }
 
 // leftOut says why a committed receipt does not count this peer.
@@ -192,7 +192,7 @@ func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading membe
 	}
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
 	file, isResult := result.File.(*resultstore.File)
-	if !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() || isDeleted(file) {
+	if !c.Checks || !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() || isDeleted(file) {
 		return c.decode(receipt, result, reading)
 	}
 	defer quick.Hurry()()
@@ -207,8 +207,8 @@ func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading membe
 // run's settings alone, so every peer finds the same.
 func checkNorm(receipt *pb.Receipt, bounds *pb.Bounds, squares float64) error {
 	noise := 0.0
-	if receipt.ResultBits != 0 { // an excerpt does not show how coarsely every member sent
-		noise = quantize.Bits(1).Noise() + 2*quantize.Bits(receipt.ResultBits).Noise()
+	if bits := quantize.Bits(receipt.ResultBits); bits != 0 { // an excerpt does not show how coarsely every member sent
+		noise = bits.Coarsest().Noise() + 2*bits.Noise()
 	}
 	return allreduce.CheckNorm(bounds, noise, squares)
 }
@@ -236,7 +236,7 @@ func (c *call) awaitBounds() (bounds *pb.Bounds, err error) {
 // deliverZeros gets the stage past a result that no trainer may have. Its members could as well have handed in zeros.
 func (c *call) deliverZeros(receipt *pb.Receipt, squares float64) (string, error) {
 	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
-	file, err := c.results.NewScratch(layout.Plain().Bytes())
+	file, err := c.newScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
 	}
@@ -245,7 +245,7 @@ func (c *call) deliverZeros(receipt *pb.Receipt, squares float64) (string, error
 	c.log.Warn(notice)
 	c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: notice})
 	c.sum, c.zeros = 0, true
-	return c.keepDecoded(file, receipt.Step, layout), nil
+	return c.keepDecoded(file, receipt)
 }
 
 // isDeleted is true of a file that the volunteer has removed or replaced. The peer has it open still, but a trainer needs a name.

@@ -32,7 +32,7 @@ func TestAResultThatWasReplayedNeedsNoOtherPeer(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), fetchPatience)
 	defer cancel()
-	c := &call{Peer: p, held: p.state, Request: trainer.Request{Op: trainer.OpResult, Step: 1}, ctx: ctx, began: time.Now()}
+	c := &call{Peer: p, held: p.state, Request: trainer.Request{Op: trainer.OpResult, Step: 1, Checks: true}, ctx: ctx, began: time.Now()}
 	if reply, err := c.run(); reply.Result != file.Name() {
 		t.Errorf("the trainer gets %q (%v), not the replayed copy", reply.Result, err)
 	}

@@ -130,8 +130,7 @@ func (w *workbench) sit() (seated bool, err error) {
 		if seated = shift.Sit(now, station.Sitter{HasState: w.State != nil, Repeats: w.Repeats}); !seated {
 			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
 		}
-		w.shift = shift
-		w.tellStage(course.Stage)
+		w.shift, w.tasked[w.Step%2] = shift, &pb.Position{Stage: course.Stage, Step: w.Step}
 		shift.Show(sketchOf(w.Sketch))
 		ring(w.reportBell)
 		w.settleStation()

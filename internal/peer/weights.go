@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,11 +15,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 // readWeights downloads a stage's part of the organiser's weights from any coordinator that has them.
-// It reports false if another peer of the stage is doing so, from which they can then be fetched.
+// It reports false if another peer of the stage is doing so, from which they can then be fetched. It notes their sum.
 func (c *call) readWeights(stage uint32) (bool, error) {
 	var why string
 	for _, address := range c.knownCoordinators() {
@@ -53,7 +55,10 @@ func (c *call) readWeightsFrom(address string, stage uint32) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(c.held.weightsPath, &download{stream: stream, watchdog: watchdog, rate: c.config.DownLimit, room: c.results.Quota})
+	var arrived vector.Summer
+	err = atomicfile.Write(c.held.weightsPath, io.TeeReader(&download{stream: stream, watchdog: watchdog, rate: c.config.DownLimit, room: c.results.Quota}, &arrived))
+	c.sum = arrived.Sum()
+	return err
 }
 
 // A download reads a stream's pieces, no faster than its rate unless that is 0, and only while there is room.

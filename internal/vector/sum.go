@@ -16,3 +16,25 @@ func Sum(data []byte, first int) (sum uint64) {
 	}
 	return sum
 }
+
+// A Summer takes the Sum of the bytes that are written to it, as if zeros filled the last value up.
+type Summer struct {
+	sum    uint64
+	values int
+	rest   []byte
+}
+
+func (s *Summer) Write(data []byte) (int, error) {
+	s.rest = append(s.rest, data...)
+	whole := len(s.rest) / ValueBytes
+	s.sum, s.values = s.sum+Sum(s.rest, s.values), s.values+whole
+	s.rest = s.rest[:copy(s.rest, s.rest[whole*ValueBytes:])]
+	return len(data), nil
+}
+
+// Sum is that of all the bytes so far.
+func (s *Summer) Sum() uint64 {
+	last := make([]byte, ValueBytes)
+	copy(last, s.rest)
+	return s.sum + Sum(last, s.values)
+}

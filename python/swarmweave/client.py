@@ -72,7 +72,7 @@ class Client:
         return reply
 
     def is_paused(self) -> bool:
-        return bool(self.call("status", onlooker=True)["status"]["paused"])
+        return bool(self.call("status")["status"]["paused"])
 
     def insist(self, op: str, **request: Any) -> Json:
         """Makes a request that is safe to repeat, and repeats it for as long as it is `Unavailable`."""

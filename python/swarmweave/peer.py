@@ -6,6 +6,7 @@ import functools
 import hashlib
 import math
 import os
+import secrets
 import sys
 import threading
 import time
@@ -47,6 +48,18 @@ class Average(Generic[Tensors]):
     zeros: bool = False
 
 
+class Given:
+    """An input that may count, though its call has failed. Its memory is kept until it has been hashed."""
+
+    def __init__(self, vector: vectors.Input | None) -> None:
+        self._vector, self._hash = vector, b""
+
+    def hash(self) -> bytes:
+        if self._vector:
+            self._hash, self._vector = hashlib.sha256(self._vector.memory).digest(), None
+        return self._hash
+
+
 class Peer:
     """The volunteer's daemon on this machine. Get one from `start` or `attach`.
 
@@ -64,7 +77,6 @@ class Peer:
         self._checked_shapes: tuple[int, vectors.Shapes] | None = None  # with their stage
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
-        self._stages = 1  # the run's
         self.edition: int | None = None  # the one that has accepted its last recipe
         self.edition_name = ""
         self.when_accepted: list[Callable[[str], None]] = []  # get the name of each that accepts its first stage
@@ -72,7 +84,7 @@ class Peer:
         self._has_moved = False  # until the script asks where to
         self._next_step = 0  # 0 until the first average
         self._history: dict[tuple[int, int], str | None] = {}  # of the last step that the script was told, by its place
-        self._unanswered: dict[str, bytes] = {}  # by its name, the hash of each hand-in whose call failed in this step
+        self._given: dict[str, Given] = {}  # the inputs of this step's calls, by the names that the peer was told
         self._pending: list[futures.Future[Any]] = []  # the last average_async, which the next average follows
 
     @classmethod
@@ -97,12 +109,12 @@ class Peer:
         if _answers(dir := _folder(dir)):
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
-        secrets, folder = {"SWARMWEAVE_INVITE": invite}, Path(dir).absolute()
+        hidden, folder = {"SWARMWEAVE_INVITE": invite}, Path(dir).absolute()
 
         def lingers() -> bool:
             return bool(_answers(folder, GOODBYE_S))
 
-        daemon = Daemon("peer", folder / "peer.log", secrets, lingers, command=(), dir=dir, **flags)
+        daemon = Daemon("peer", folder / "peer.log", hidden, lingers, command=(), dir=dir, **flags)
         peer = cls(dir, timeout_s, daemon)
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
@@ -174,14 +186,14 @@ class Peer:
         """Waits until the peer has a stage. The tensors of the next `average` are taken to be for that."""
         status = self._placed()
         if status.stage != self._stage and all(average.done() for average in self._pending):
-            self._stage, self._next_step, self._unanswered = status.stage, 0, {}
+            self._stage, self._next_step, self._given = status.stage, 0, {}
         return status
 
     def _placed(self) -> Status:
         return self._await(lambda status: status.joined, "a place in the run")
 
     def average(
-        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0
+        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0, history: str = ""
     ) -> Average[Tensors]:
         """Hands in the tensors as one vector, and waits for the stage's weighted average.
 
@@ -189,15 +201,16 @@ class Peer:
         next step, so a peer that falls behind still gets every average in order. After `Aborted` too the next call is
         the next step. After any other error it is the same step again, and values that the peer had accepted stand.
         The first call is the step that the stage has reached, unless `step` names one, as after a checkpoint.
+        In a restored run, that call needs the `history` of the last receipt that the weights have, or "none".
         In a run of several stages, `Stale` says that the peer has been moved: ask `placed` for its stage.
         """
-        return self._prepare(tensors, weight, out, step)()
+        return self._prepare(tensors, weight, out, step, history)()
 
     def average_async(
-        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0
+        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0, history: str = ""
     ) -> futures.Future[Average[Tensors]]:
         """Like `average`, but returns once the tensors are copied. They may then be changed; `out` may not."""
-        future = in_background(self._prepare(tensors, weight, out, step))
+        future = in_background(self._prepare(tensors, weight, out, step, history))
         self._pending = [future]
         return future
 
@@ -209,7 +222,7 @@ class Peer:
         self._checked_shapes = None
         code, edition, self.edition = os.environ.get("SWARMWEAVE_CODE"), self.edition, None
         run = Run.parse(self.client.insist("recipe", recipe=stages, code=code, since=since)["run"])
-        self._stages, self.edition = run.stages, run.edition if stages else edition
+        self.edition = run.edition if stages else edition
         self.edition_name = run.edition_name if stages else self.edition_name
         for tell in self.when_accepted if any(not stage.get("stage") for stage in stages) else []:
             tell(run.edition_name)
@@ -231,15 +244,18 @@ class Peer:
     @contextlib.contextmanager
     def packed(self, tensors: vectors.Named, weight: float, loss: float | None = None) -> Iterator[Json]:
         """Gives the fields of a request that hands in the tensors, whose shapes must have been checked."""
+        with self._filled(tensors, weight) as vector:
+            loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
+            yield {"input": vector.path, "weight": float(weight), "loss": loss} if vector else {}
+
+    @contextlib.contextmanager
+    def _filled(self, tensors: vectors.Named, weight: float) -> Iterator[vectors.Input | None]:
         if not 0 <= weight < math.inf:
             raise BadInput(f"the weight is {weight}: give a finite one, from 0 up")
-        if weight == 0:
-            yield {}
-            return
-        loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
-        with self.spare_vector() as vector:
-            vector.fill(tensors)
-            yield {"input": vector.path, "weight": float(weight), "loss": loss}
+        with self.spare_vector() if weight else contextlib.nullcontext() as vector:
+            if vector:
+                vector.fill(tensors)
+            yield vector
 
     @contextlib.contextmanager
     def spare_vector(self) -> Iterator[vectors.Input]:
@@ -262,7 +278,7 @@ class Peer:
         return self._placed().alignment
 
     def _prepare(
-        self, tensors: Tensors, weight: float, out: Tensors | None, step: int
+        self, tensors: Tensors, weight: float, out: Tensors | None, step: int, history: str
     ) -> Callable[[], Average[Tensors]]:
         """Copies the tensors, and returns the rest of an `average`."""
         given = vectors.named(tensors)
@@ -273,22 +289,24 @@ class Peer:
         stage = self._check_shapes(shapes)
         status, earlier = self.status(), self._pending
         holding = contextlib.ExitStack()
-        hand_in = holding.enter_context(self.packed(given, weight))
+        vector = holding.enter_context(self._filled(given, weight))
+        hand_in: Json = {"input": vector.path, "weight": float(weight)} if vector else {}
 
         def finish() -> Average[Tensors]:
             futures.wait(earlier)
             self._next_step = step or self._next_step or status.step
+            hand_in["history"] = history or self._history.get((stage, self._next_step - 1))
             with holding:
-                reply, counted = self._decide(hand_in, stage)
-            self._read(reply, into, stage)
-            self._pass(stage, reply["receipt"]["history"])
+                reply, counted = self._decide(hand_in, Given(vector), stage)
+                self._read(reply, into, stage)
+                self._pass(stage, reply["receipt"]["history"])
             return Average(result, Receipt.parse(reply["receipt"]), counted, reply.get("zeros", False))
 
         return finish
 
     def _pass(self, stage: int, history: str | None) -> None:
         self._history = {(stage, self._next_step): history}
-        self._next_step, self._unanswered = self._next_step + 1, {}
+        self._next_step, self._given = self._next_step + 1, {}
 
     def _check_shapes(self, shapes: vectors.Shapes) -> int:
         """The recipe of a trainer that only averages is its tensors' shapes. Returns the stage that they are for."""
@@ -307,30 +325,26 @@ class Peer:
         return stage
 
     def _moved(self) -> Stale:
-        self._has_moved, self._next_step, self._unanswered = True, 0, {}
+        self._has_moved, self._next_step, self._given = True, 0, {}
         return Stale("this peer has been moved to another stage: ask `placed` which, and compute the tensors for that")
 
-    def _decide(self, hand_in: Json, stage: int) -> tuple[Json, bool]:
-        """Returns the next step's reply, and whether the hand-in counted in it."""
-        events: list[Json] = []
-        only_in: Json = {"stage": stage} if self._stages > 1 else {}
-        only_in["history"] = self._history.get((stage, self._next_step - 1))
+    def _decide(self, hand_in: Json, given: Given, stage: int) -> tuple[Json, bool]:
+        """Returns the next step's reply, and whether it counts these values, from this call or from an earlier one."""
+        for earlier in self._given.values():
+            earlier.hash()  # which frees its memory
+        name = secrets.token_hex(8)
+        self._given[name] = given
         try:
-            reply = self.client.call("average", events=events, step=self._next_step, **hand_in, **only_in)
+            reply = self.client.call("average", step=self._next_step, stage=stage, names=[name], checks=True, **hand_in)
         except Stale:
             raise self._moved() from None
         except Dropped:
-            return self.client.call("result", step=self._next_step), False
+            return self.client.call("result", step=self._next_step, checks=True), False
         except Aborted as aborted:
             self._pass(stage, aborted.history)
             raise
-        except BaseException:  # these values may stand, and the caller may ask again with the same
-            self._unanswered |= {event["given"]: _hash(hand_in) for event in events if "given" in event}
-            raise
-        stands = reply["hand_in"]
-        if stands in self._unanswered:
-            return reply, self._unanswered[stands] == _hash(hand_in)
-        return reply, stands == reply.get("given")
+        counted = [self._given[one] for one in reply.get("counted", []) if one in self._given]
+        return reply, given in counted or any(one.hash() == given.hash() for one in counted)
 
     def _read(self, reply: Json, into: vectors.Named, stage: int) -> None:
         """Asks for the result again if its file has gone or been damaged meanwhile."""
@@ -342,7 +356,7 @@ class Peer:
                 return self.unpack(reply["result"], into, reply.get("result_sum"))
             except Unavailable as error:
                 patience.bear(error)
-            reply = self.client.insist("result", step=self._next_step)
+            reply = self.client.insist("result", step=self._next_step, checks=True)
 
     def _await(self, enough: Callable[[Status], bool], what: str) -> Status:
         """Neither a sleep nor a pause of the run counts toward the timeout."""
@@ -372,11 +386,6 @@ def in_background(call: Callable[[], Result]) -> futures.Future[Result]:
 
 def _recipe(stage: int, shapes: vectors.Shapes) -> Json:
     return {"stage": stage, "tensors": [{"name": name, "shape": shape} for name, shape in zip(*shapes, strict=True)]}
-
-
-def _hash(hand_in: Json) -> bytes:
-    with Path(hand_in.get("input", os.devnull)).open("rb") as file:
-        return hashlib.file_digest(file, "sha256").digest()
 
 
 def _folder(dir: str | Path) -> Path:

@@ -26,6 +26,7 @@ Shapes = tuple[list[str], list[tuple[int, ...]]]
 SUM_BLOCK_VALUES = 1024
 # A smaller tensor is read again in less time than its device would take to sum it.
 LEAST_SUMMED_VALUES = 1 << 16
+STATE_PIECE_VALUES = 256 * SUM_BLOCK_VALUES
 
 
 def named(tensors: Any) -> Named:
@@ -86,6 +87,30 @@ def held(path: str) -> Iterator[str]:
         if Path(path).exists():
             raise
         raise Unavailable(f"the peer no longer has {path}, as this trainer was held up: it asks again") from error
+
+
+@contextlib.contextmanager
+def checked(path: str, state_sum: str) -> Iterator[str]:
+    """Is `held` for a state. It ends with `Unavailable` if the file then has another sum, whatever the load raised."""
+    with held(path) as lasting:
+        try:
+            yield lasting
+        except Exception:
+            _check_state(path, lasting, state_sum)
+            raise
+        _check_state(path, lasting, state_sum)
+
+
+def _check_state(path: str, lasting: str, state_sum: str) -> None:
+    sums = []
+    try:
+        with Path(lasting).open("rb") as file:
+            for index, piece in enumerate(iter(functools.partial(file.read, 4 * STATE_PIECE_VALUES), b"")):
+                words = np.frombuffer(piece + bytes(-len(piece) % 4), "<u4")
+                sums.append((index * STATE_PIECE_VALUES, _block_sums(words, 0)))
+    except OSError as error:
+        raise Unavailable(f"{path} can no longer be read ({error}): the trainer asks again") from error
+    _check_sum(path, sums, state_sum)
 
 
 class Input:

@@ -3,7 +3,6 @@
 import copy
 import pickle
 import shutil
-from pathlib import Path
 
 import pytest
 import safetensors.torch
@@ -12,7 +11,7 @@ from test_odd_microbatches import Layer, drawn, job_of, pass_through
 from torch import nn
 
 import swarmweave
-from swarmweave import client, daemon, errors
+from swarmweave import daemon, errors
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage
 from swarmweave.torch.seal import Seal
 
@@ -186,43 +185,6 @@ def test_a_layer_is_the_same_however_it_is_spelt(swarm_of, make, first, same, ot
         wrap(ben, other)
 
 
-@known_bug("other-code-trains-along")
-def test_a_model_that_computes_something_else_is_refused(swarm_of):
-    def wrap(peer, activation):
-        class Model(nn.Linear):
-            def forward(self, inputs):
-                return activation(super().forward(inputs))
-
-        torch.manual_seed(0)
-        model = Model(4, 4)
-        return Optimizer(peer, model, torch.optim.SGD(model.parameters()))
-
-    _, ada, ben = swarm_of(None, "ada", "ben")
-    wrap(ada, torch.relu)
-    with pytest.raises(swarmweave.Error, match="recipe"):
-        wrap(ben, torch.tanh)
-        raise Symptom
-
-
-def test_values_that_name_no_stage_do_not_count_in_another_unawares(swarm_of, together):
-    def hand_in(peer):
-        with peer.packed({"values": torch.ones(4)}, 1, None) as values:
-            try:
-                return peer.client.call("average", step=peer.status().step, **values)["receipt"]["stage"]
-            except (errors.Aborted, errors.Dropped):
-                return None
-
-    [swarm] = swarm_of(4, stages=2, deadline="3s")
-    peers = [swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20) for name in ("ada", "ben", "cy")]
-    stages = [peer.wait_for(peers=1).stage for peer in peers]
-    emptied = min(stages, key=stages.count)
-    peers.pop(stages.index(emptied)).close()
-    with pytest.raises(errors.Stale):
-        for _ in range(1000):
-            if emptied in together(hand_in, peers):
-                raise Symptom
-
-
 def script_with_a_lost_step(swarm_of, tmp_path):
     swarm, ada = swarm_of(4, "ada")
     script, folder = swarmweave.Peer.attach(ada.dir), swarm._folder(0)
@@ -245,47 +207,6 @@ def test_a_script_that_only_averages_cannot_go_on_from_steps_that_a_restore_has_
         script.average(torch.ones(4))
     assert script.average(torch.ones(4), step=2).tensors.equal(-torch.ones(4))  # it has gone back to a checkpoint
     assert script.average(torch.ones(4)).counted
-
-
-@known_bug("a-stateless-trainer-ignores-a-rollback")
-def test_nor_can_a_new_process_that_has_loaded_its_weights(swarm_of, tmp_path):
-    successor = swarmweave.Peer.attach(script_with_a_lost_step(swarm_of, tmp_path).dir)
-    with pytest.raises(errors.LostHistory):
-        assert successor.average(torch.ones(4), step=3).counted
-        raise Symptom
-
-
-@known_bug("an-unchecked-result-can-be-damaged")
-def test_a_trainer_that_checks_no_sum_reads_no_damaged_result(swarm_of):
-    _, ada = swarm_of(4, "ada")
-    with ada.packed({"values": torch.ones(4)}, 1, None) as values:
-        result = Path(ada.client.call("average", step=1, **values)["result"])
-        true = torch.ones(4).numpy().tobytes()
-        assert result.read_bytes() == true
-        result.chmod(0o600)
-        with result.open("r+b") as disk:
-            disk.write(b"rot!")
-        if result.read_bytes() != true:
-            raise Symptom
-
-
-@known_bug("an-interrupted-hand-in-seems-not-to-count")
-def test_values_count_though_their_call_was_interrupted_before_it_heard_so(swarm_of, monkeypatch):
-    def interrupted(line, read=client.Line.read_reply):
-        if (reply := read(line)).get("event") == "accepted":
-            monkeypatch.undo()
-            ada.client.call("result", step=1)
-            raise KeyboardInterrupt
-        return reply
-
-    _, ada = swarm_of(4, "ada")
-    monkeypatch.setattr(client.Line, "read_reply", interrupted)
-    with pytest.raises(KeyboardInterrupt):
-        ada.average(torch.ones(4))
-    average = ada.average(torch.ones(4))
-    assert (average.receipt.step, average.tensors.tolist()) == (1, [1] * 4)
-    if not average.counted:
-        raise Symptom
 
 
 @known_bug("one-gpus-nan-spoils-a-pipelines-machine")

@@ -14,6 +14,7 @@ import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 import safetensors.torch
 
@@ -83,9 +84,9 @@ def run():
         yield swarm
 
 
-def publish(run, folder, script):
+def publish(run, folder, script, *more):
     (folder / "train.py").write_text(script)
-    flags = [f"--dir={run.dir / 'coordinator-0'}", "--by=Ada"]
+    flags = [f"--dir={run.dir / 'coordinator-0'}", "--by=Ada", *more]
     return swarmweave.daemon.run("publish", str(folder), *flags, "python", "train.py")
 
 
@@ -224,6 +225,27 @@ def test_broken_code_is_taken_back_and_a_late_archive_replays_each_step_with_its
     model = run.export(tmp_path / "model", committed[-1].step) / "model.safetensors"
     assert {receipt.edition for receipt in committed} == {1, 3}
     assert safetensors.torch.load_file(model)["weight"][0, 0] == sum(receipt.edition for receipt in committed)
+
+
+@pytest.mark.parametrize("gives_a_recipe", [True, False])
+@pytest.mark.parametrize("flags", [[], ["--own-scripts"]])
+def test_another_script_trains_beside_published_code_only_if_the_organiser_allows_it(
+    swarm_of, code, flags, gives_a_recipe
+):
+    def train():
+        if gives_a_recipe:
+            return ada.average(np.ones(4, "f")).receipt.count
+        with ada.packed({"": np.ones(4, "f")}, 1) as values:
+            return ada.client.call("average", step=1, checks=True, **values)["receipt"]["count"]
+
+    [run] = swarm_of(4)
+    publish(run, code, "", *flags)
+    ada = run.add_peer("ada", timeout_s=120)
+    if flags:
+        assert train() == 1
+    else:
+        with pytest.raises(swarmweave.WrongRecipe, match="--own-scripts"):
+            train()
 
 
 def test_a_member_cannot_give_published_code_other_settings(run, code):

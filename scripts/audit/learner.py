@@ -66,7 +66,7 @@ class Learner(Trainer):
             request, sent = request | {"sketch": sketch}, sent | {"weights": digest}
         call = super().call(request | {"history": self.history} if self.names_history else request, sent, *rest)
         if call.get("reply", {}).get("error", {}).get("code") == "lost_history":
-            self.refusals += 1
+            self.refusals, self.names_history = self.refusals + 1, True  # as the error says
             self.state, self.weights, self.history = NO_CHECKPOINT
         return call
 

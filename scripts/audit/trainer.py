@@ -24,6 +24,7 @@ def end_in_nan(vector):
 
 class Trainer:
     state = None
+    stage = None  # that which its peer's status last showed
     scale = 1  # of its gradients
 
     def __init__(self, peer, weight, note, seed, settings):
@@ -50,12 +51,15 @@ class Trainer:
     def train(self):
         while not self.stopped:
             time.sleep(COMPUTE_S)
-            if step := self.status().get("step"):
+            if step := (status := self.status()).get("step"):
+                self.stage = status["stage"]
                 time.sleep(self.delay_s)
                 self.habit(self, step)
 
     def call(self, request, sent, on_accepted=None, on_connected=None):
         """Makes one request. It hangs up if on_accepted returns true."""
+        if request["op"] == "average" and not request["state"]:  # its gradients are made up, and rest on no average
+            request = request | {"stage": self.stage, "history": "none"}
         call = {"id": uuid.uuid4().hex, "name": self.peer.name, "step": 0, "sent_at": time.time(), **request, **sent}
         try:
             with self.peer.connect("peer.sock", sent.get("hangs_up_s", HUNG_S), "hangs_up_s" not in sent) as conn, conn.makefile("rb") as lines:

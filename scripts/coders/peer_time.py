@@ -31,7 +31,7 @@ def seconds_of(process: subprocess.Popen[bytes]) -> float:
 
 def average(peer: swarmweave.Peer, vector: np.ndarray, step: int, *, in_place: bool) -> None:
     with peer.packed({"": vector}, 1) as hand_in:
-        peer.client.call("average", step=step, output=hand_in["input"] if in_place else None, **hand_in)
+        peer.client.call("average", step=step, checks=True, output=hand_in["input"] if in_place else None, **hand_in)
 
 
 def main(binary: str, *flags: str) -> None:

@@ -50,7 +50,7 @@ type trainee struct {
 func (r *Rig) newTrainee(p, previous *process) *trainee {
 	t := &trainee{
 		rig: r, host: p.host, peer: r.Cast[p.host], done: make(chan struct{}), prepared: map[uint64]*input{}, shifts: map[uint64]*shift{},
-		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName)},
+		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName), Checks: true},
 	}
 	t.client.Device, t.isStarter = &t.device, r.rounds.current().step == 0
 	t.ctx, t.cancel = context.WithCancel(p.ctx)
@@ -137,6 +137,9 @@ func (t *trainee) train(round round) string {
 			client.State, client.History, client.Sketch = t.model.at, t.model.history(), t.sketch()
 			if t.hasModel() { // which reads the result before the input is used again
 				client.Output = path
+			} else if suitsAnyStage {
+				t.look(t.ctx)
+				client.Stage = new(uint32(t.status.Load().Stage))
 			}
 			return client.Average(t.ctx, round.step, path, handIn.Weight)
 		})

@@ -60,7 +60,7 @@ func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64,
 	report(examinePeers(ctx, config.Bind, config.Invite, credentials, needs.RelayRate))
 
 	// A peer that runs has the port, and knows its link better. Filler would only slow its round.
-	if running, err := (trainer.Client{Socket: filepath.Join(config.Dir, trainer.SocketName), Onlooker: true}).Status(call); err == nil {
+	if running, err := (trainer.Client{Socket: filepath.Join(config.Dir, trainer.SocketName)}).Status(call); err == nil {
 		report(judgePort(running.Reachable, "the running peer's port"))
 		report(judgeRunning(running, needs))
 		return needs

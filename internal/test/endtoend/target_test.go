@@ -38,7 +38,7 @@ func TestAQuantizedResultFollowsFromItsReceiptAndOutlivesARestart(t *testing.T) 
 
 	for sizeBytes, fits := range map[int]bool{len(want): true, len(want) + 4: false} {
 		client := all[0].Client
-		client.Output = filepath.Join(t.TempDir(), "output")
+		client.Output, client.Checks = filepath.Join(t.TempDir(), "output"), true
 		testkit.Check(t, os.WriteFile(client.Output, make([]byte, sizeBytes), 0o600))
 		reply := testkit.Must(client.Result(s.ctx, 1))
 		if s.wantResult(reply, receipt, want); (reply.Result == client.Output) != fits {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
@@ -42,7 +43,21 @@ func (c *Caller) Accept() (request trainer.Request, err error) {
 		return request, fmt.Errorf("the request is not valid JSON (%w)", err)
 	}
 	c.adopt(&request)
-	return request, nil
+	return request, c.checkReader(request)
+}
+
+// checkReader refuses a trainer that could be given files only on a disk, and would not notice if that damaged them.
+func (c *Caller) checkReader(r trainer.Request) error {
+	const cure = `compare what you read with the reply's sums, and send "checks": true (in Go, call Holds and set Checks)`
+	switch {
+	case r.Checks || !slices.Contains([]string{trainer.OpAverage, trainer.OpResult, trainer.OpCatchUp}, r.Op):
+		return nil
+	case !seesOurFiles(c.Conn):
+		return errors.New("only a trainer on Linux, in its peer's container, can be given results in memory, and a disk may damage them: " + cure)
+	case isOnDisk(r.Output):
+		return errors.New("the output is on a disk, which may damage the result: put it in memory, such as /dev/shm, or else " + cure)
+	}
+	return nil
 }
 
 // File is the one that came with the request, or nil.

@@ -33,6 +33,14 @@ var Precisions = []Bits{1, 2, 3, 4, 5, 6, 7, 8, Lossless}
 // Valid reports whether b is a precision. Every other function of this package needs a valid one.
 func (b Bits) Valid() bool { return b >= MinBits && b <= MaxBits || b == Lossless || b.IsRate() }
 
+// Coarsest is the least that a member may have sent in, if its round's result has b.
+func (b Bits) Coarsest() Bits {
+	if b <= MaxBits {
+		return 1
+	}
+	return MinRate
+}
+
 // Bytes is the size of so many values. A lossy coding pads the last block.
 func (b Bits) Bytes(values int) int64 {
 	if b == Lossless {

@@ -151,6 +151,7 @@ func (m *muster) areLevel(calls []*call) bool {
 func (m *muster) join(calls []*call) []verdict {
 	m.take(func(c *call) bool { return slices.Contains(calls, c) })
 	joint := verdict{calls: calls, request: calls[0].Request, isWhole: m.sharers[calls[0].Step] > 0}
+	joint.request.Checks = !slices.ContainsFunc(calls, func(c *call) bool { return !c.Checks })
 	if joint.request.Op == trainer.OpCatchUp {
 		// A call that is still waiting was made on the state before, and the others will make none like it.
 		return []verdict{m.catchUp(joint), outOfStep(m.take((*call).isAhead))}

@@ -37,6 +37,7 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 	}
 	request.Input, request.Output = "", ""
 	if request.Weight, request.Loss = totals(givers); sizeBytes == 0 {
+		request.Names = namesOf(calls)
 		return nil, nil
 	}
 	file := c.vectorOf(sizeBytes)
@@ -54,6 +55,7 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 		c.keep(file)
 		return nil, &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot average this machine's trainers (%v): ask again", err)}
 	}
+	request.Names = namesOf(calls)
 	path := pathOf(file)
 	if len(givers) > 0 {
 		request.Input = path
@@ -62,6 +64,16 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 		request.Output = path
 	}
 	return file, nil
+}
+
+// namesOf lists those of the inputs that are in the machine's.
+func namesOf(calls []*call) (names []string) {
+	for _, one := range calls {
+		if !one.leftOut {
+			names = append(names, one.Names...)
+		}
+	}
+	return names
 }
 
 func pathOf(file *os.File) string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd()) }

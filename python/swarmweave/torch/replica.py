@@ -131,7 +131,8 @@ class Replica:
 
     def call(self, op: str, **request: Any) -> Json:
         """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
-        call = functools.partial(self.peer.client.call, op, **request, **(self.state.fields() if self.state else {}))
+        request |= self.state.fields() if self.state else {}
+        call = functools.partial(self.peer.client.call, op, checks=True, **request)
         return self._desk.meanwhile(call) if self._desk else call()
 
     def vouch(self) -> Json | None:
@@ -356,7 +357,7 @@ class Replica:
                     # A coded result is decoded into the input's memory, so no other copy of it is made.
                     reply = self.call("average", step=step, sketch=sketch, output=hand_in.get("input"), **hand_in)
                 except BadInput as error:
-                    self.peer.client.call("result", step=step)  # or the trainer would compute it again
+                    self.peer.client.call("result", step=step, checks=True)  # or the trainer would compute it again
                     raise Dropped(f"this peer's gradient is left out: {error}") from error
             self.answered_at = time.monotonic()
             return reply
@@ -371,7 +372,7 @@ class Replica:
         elif self.state and not self._departure:
             self._departure = Departure(self.state, self._seal.sketch, self.loads, second.OwnStatistics(self.part))
         self.state, self.loads, path = None, self.loads + 1, reply["state"].get("path")
-        with vectors.held(path) if path else contextlib.nullcontext() as path:  # at once, as the rest may take long
+        with vectors.checked(path, reply["state"]["sum"]) if path else contextlib.nullcontext() as path:
             self.peer.finish_save()  # it may still be reading the part
             vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
             if not (is_again and path):
