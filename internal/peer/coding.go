@@ -77,8 +77,12 @@ func (c *call) decodeInto(file io.WriterAt, receipt *pb.Receipt, result *member.
 	return c.passes(result, damaged) && err == nil, c.cannotDecode(receipt, err)
 }
 
-// openOutput is nil if the trainer has named no file that will do, as when it has been moved to a stage of another size.
+// openOutput is nil if the result is not coded, or if the trainer has named no file that will do, as when it has been
+// moved to a stage of another size.
 func (c *call) openOutput(layout vector.Layout) (output *os.File) {
+	if layout.IsPlain() {
+		return nil
+	}
 	if info, err := os.Stat(c.Output); err == nil && filepath.IsAbs(c.Output) && info.Mode().IsRegular() && info.Size() == layout.Plain().Bytes() {
 		output, _ = os.OpenFile(c.Output, os.O_WRONLY, 0)
 	}

@@ -1,4 +1,4 @@
-"""A trainer says what it has, and is given only checked bytes. `client.call` stands for a program on the bare socket."""
+"""A trainer says what it has, and is given only checked bytes. `client.call` stands for any other client."""
 
 import json
 import shutil

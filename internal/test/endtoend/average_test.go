@@ -110,6 +110,7 @@ func TestARestartedPeerGetsTheSameBytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, oneGroup)
 			all := s.add(c.peers)
+			all[0].Checks = true // so that it is given the file on disk
 			s.settle()
 			handIns := s.handInAll(1, all)
 			receipt, average := s.wantAverage(handIns...)
@@ -126,6 +127,7 @@ func TestARestartedPeerGetsTheSameBytes(t *testing.T) {
 func TestAResultFileThatIsReplacedUnderItsPeerIsNotGiven(t *testing.T) {
 	s := newSwarm(t, oneGroup)
 	all := s.add(1)
+	all[0].Checks = true
 	s.settle()
 	handIns := s.handInAll(1, all)
 	receipt, average := s.wantAverage(handIns...)

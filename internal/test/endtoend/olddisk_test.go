@@ -272,7 +272,7 @@ func wantNamelessStatesChecked(t *testing.T, forceAgain bool) {
 	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
 	stop = s.coordinate(s.founder)
 	s.restart(all[0])
-	s.train(common, lostStep, all[:1])
+	present := s.train(common, lostStep, all[:1])
 	if forceAgain {
 		stop()
 		s.founder.Force = true
@@ -286,23 +286,15 @@ func wantNamelessStatesChecked(t *testing.T, forceAgain bool) {
 	for _, v := range []*volunteer{absent, fresh} {
 		s.wantLost("catch up with no state", func() (trainer.Reply, error) { return v.holding(lostStep, "").CatchUp(s.ctx) })
 	}
-	// From before the fork there is only one state, and the peer leads the trainer on from there.
-	var steps []uint64
-	for step := uint64(forkStep); ; {
-		reply, err := absent.holding(step, "").CatchUp(s.ctx)
-		if testkit.Check(t, err); reply.Current {
-			break
-		}
-		if step = lostStep; reply.State == nil {
-			step = reply.Receipt.Step
-		}
-		steps = append(steps, step)
-	}
-	if !slices.Contains(steps, lostStep) {
-		t.Errorf("the trainer was led through the steps %v", steps)
-	}
-	s.restart(absent) // It remembers that.
-	testkit.Must(absent.holding(lostStep, "").CatchUp(s.ctx))
+	// From before the fork there is only one state. To have been led on from there shows nothing of the next trainer.
+	testkit.Must(absent.holding(forkStep, "").CatchUp(s.ctx))
+	s.wantToCatchUp(absent, present)
+	s.wantLost("send the `history`", func() (trainer.Reply, error) { return absent.holding(lostStep, "").CatchUp(s.ctx) })
+	s.wantLost("give `average` the `history`", func() (trainer.Reply, error) {
+		client := absent.Client
+		client.Stage = new(uint32)
+		return client.Average(s.ctx, lostStep+1, "", 0)
+	})
 }
 
 // The steps were decided again before the organiser's word, since no witness was there to stop the old disk.
@@ -333,12 +325,12 @@ func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.
 	s.wantLost("catch up with no state", func() (trainer.Reply, error) { return witness.holding(lostStep, "").CatchUp(s.ctx) })
 }
 
-// Every step is in doubt then, but the peer knows where it has led its trainer.
-func TestATrainerWithoutAHistoryGoesOnIfAnOldDiskHasLostNoStep(t *testing.T) {
+// Every step is in doubt then, so its history must be named.
+func TestATrainerGoesOnIfAnOldDiskHasLostNoStep(t *testing.T) {
 	s := newRun(t, oneGroup)
 	stop, all := s.coordinate(s.founder), s.add(1)
 	s.settle()
-	s.train(past{{}}, forkStep, all)
+	steps := s.train(past{{}}, forkStep, all)
 	stop()
 	old := s.copyFounder()
 	stop = s.coordinate(s.founder)
@@ -350,7 +342,8 @@ func TestATrainerWithoutAHistoryGoesOnIfAnOldDiskHasLostNoStep(t *testing.T) {
 	old.Force = true
 	s.coordinate(old)
 	testkit.Eventually(t, "the doubt heard of", func() bool { return all[0].termFiled().GetDoubtfulFrom() > 0 })
-	testkit.Must(all[0].holding(forkStep, "").CatchUp(s.ctx))
+	s.wantLost("send the `history`", func() (trainer.Reply, error) { return all[0].holding(forkStep, "").CatchUp(s.ctx) })
+	testkit.Must(all[0].holding(forkStep, steps[forkStep].history).CatchUp(s.ctx))
 }
 
 // deal asks for ten samples. The Go client has no such call.

@@ -35,6 +35,7 @@ type swarm struct {
 	log        *slog.Logger
 	founder    ledger.Config
 	token      identity.Token
+	stages     uint32
 	volunteers []*volunteer
 }
 
@@ -73,7 +74,7 @@ func newRun(t *testing.T, groupMax uint32, changes ...func(*pb.Settings)) *swarm
 		change(settings)
 	}
 	testkit.Check(t, ledger.Init(s.founder.Dir, s.founder.Address, settings))
-	s.token = testkit.Must(ledger.ReadToken(s.founder.Dir))
+	s.token, s.stages = testkit.Must(ledger.ReadToken(s.founder.Dir)), settings.Stages
 	return s
 }
 

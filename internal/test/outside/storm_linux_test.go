@@ -370,7 +370,9 @@ func (s *storm) train(ctx context.Context, v *volunteer) {
 	if err != nil || os.WriteFile(input, filled(v.value+float32(status.Step), values), 0o600) != nil {
 		return
 	}
-	reply, _ := v.Average(ctx, status.Step, input, 1) // Only what it is told is judged.
+	client := v.Client
+	client.History = trainer.NoHistory
+	reply, _ := client.Average(ctx, status.Step, input, 1) // Only what it is told is judged.
 	if reply.Receipt == nil {
 		return
 	}

@@ -180,7 +180,9 @@ func (s *swarm) handIn(v *volunteer) func() (trainer.Reply, error) {
 	testkit.Check(s, os.WriteFile(input, filled(v.value, values), 0o600))
 	client, step, accepted := v.Client, s.step+1, make(chan struct{})
 	accept := sync.OnceFunc(func() { close(accepted) })
-	client.OnEvent = func(trainer.Reply) { accept() }
+	if client.OnEvent = func(trainer.Reply) { accept() }; client.State == nil {
+		client.History = trainer.NoHistory
+	}
 	reply := sync.OnceValues(func() (trainer.Reply, error) {
 		defer accept()
 		return client.Average(s.ctx, step, input, 1)
