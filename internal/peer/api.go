@@ -87,6 +87,9 @@ func checkRequest(r trainer.Request) error {
 	if r.State != nil && r.State.Stage < 0 {
 		return errors.New("stages count from 0")
 	}
+	if r.State != nil && r.History == trainer.NoHistory {
+		return errors.New("a state has the history of the last receipt that was applied to it, or of the reply that named it")
+	}
 	if sketch := sketchOf(r.Sketch); sketch != nil {
 		if r.State == nil {
 			return errors.New("a sketch must come with the state that it is of")

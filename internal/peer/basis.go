@@ -30,7 +30,7 @@ func (c *call) checkTrainer() error {
 
 func (c *call) checkHistory() error {
 	at := c.basis()
-	if at.GetStep() == 0 || c.State == nil && c.History == trainer.NoHistory {
+	if at.GetStep() == 0 || c.History == trainer.NoHistory {
 		return nil
 	}
 	var err error

@@ -48,7 +48,9 @@ func (s *swarm) handIn(v *volunteer, step uint64, gradient []float32, weight flo
 		path = input.Name()
 	}
 	client, accept := v.Client, sync.OnceFunc(func() { close(h.accepted) })
-	client.OnEvent, client.History = func(trainer.Reply) { accept() }, trainer.NoHistory
+	if client.OnEvent = func(trainer.Reply) { accept() }; client.State == nil {
+		client.History = trainer.NoHistory
+	}
 	if s.stages > 1 && client.Stage == nil { // a made-up gradient suits whichever the peer is in
 		client.Stage = new(uint32(testkit.Must(client.Status(s.ctx)).Stage))
 	}
