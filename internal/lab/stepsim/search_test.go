@@ -1,0 +1,181 @@
+package stepsim
+
+import (
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/worker"
+)
+
+// Off by default, as it is slow and large. It reaches states that the small scopes lack: turn it on after a change to either
+// core of the step. The scopes and their sizes are in journal/531-searching-the-step.md.
+var full = flag.Bool("full", false, "search the large scopes too, which takes minutes and some gigabytes")
+
+// A scope bounds a search.
+type scope struct {
+	name string
+	// crew has a word for each stage, with a letter for each worker: see kinds.
+	crew          string
+	microbatches  int
+	ring          bool
+	steps, window int // 1 unless they say more. All steps may be open at once.
+	forgo         float64
+	allows        fault
+	mostFaults    int
+	atOnce        haste
+	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
+	batches bool
+}
+
+var kinds = map[rune]worker.Config{
+	'k': {Deterministic: true, KeptBytes: 1 << 20}, // keeps all its parcels
+	'f': {Deterministic: true},                     // forgets them
+	'h': {Deterministic: true, KeptBytes: parcelBytes},
+	'm': {KeptBytes: 1 << 20}, // draws masks
+	'w': {},                   // draws masks and forgets, so that every repair is a whole trip
+	'o': {Once: true},
+}
+
+var quickScopes = []scope{
+	{name: "two stages, any fault", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: uploads},
+	{name: "two microbatches, a worker's fault", crew: "kk k", microbatches: 2, allows: ofWorkers, mostFaults: 1, atOnce: reports | writes | uploads | passes},
+	{name: "whole trips, any fault", crew: "ww ww", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: reports | writes | uploads},
+	{name: "a ring, a worker's fault", crew: "hh mm", microbatches: 1, ring: true, allows: ofWorkers, mostFaults: 1, atOnce: reports | writes | uploads},
+	{name: "trainers that contribute once, any fault", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: writes | uploads | passes},
+}
+
+var largeScopes = []scope{
+	{name: "two stages, any two faults", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2},
+}
+
+// TestSearch tries every order of events in each scope, and has the judge look at every state. Without further faults,
+// every path must end with all steps decided. scripts/search runs it in full.
+func TestSearch(t *testing.T) {
+	scopes := quickScopes
+	if *full {
+		scopes = slices.Concat(quickScopes, largeScopes)
+	}
+	for _, scope := range scopes {
+		t.Run(scope.name, func(t *testing.T) {
+			t.Parallel()
+			s := newSearch(scope)
+			if err := catch(func() { s.visit(s.first) }); err != nil {
+				t.Fatalf("%v, after:\n%s", err, s.trace())
+			}
+			t.Logf("%d states, %d transitions, %d ends with every step committed and %d others; %d states of the leader",
+				len(s.visited), s.transitions, s.commits, s.others, len(s.leader.states.values))
+			if s.commits == 0 {
+				t.Fatal("no path commits, so the search has shown nothing")
+			}
+		})
+	}
+}
+
+type search struct {
+	scope
+	config  step.Config
+	stageOf []int
+	leader  *leaderMachine
+	workers []*workerMachine
+	first   state
+
+	orders   pool[step.Order]
+	reports  pool[step.Report]
+	letters  pool[letter]
+	entries  pool[step.Entry]
+	ledgers  pool[[]step.Entry]
+	sums     pool[[]*sum]
+	made     pool[[]contribution]
+	appended map[[2]id]id
+	graves   map[[3]id]id
+	judged   map[[mostWorkers + 1]id]standing
+
+	// visited has a hash of each state, and says whether that is on the path.
+	visited                      map[uint64]bool
+	seed                         maphash.Seed
+	path                         []action
+	transitions, commits, others int
+}
+
+func newSearch(scope scope) *search {
+	stages := strings.Fields(scope.crew)
+	s := &search{
+		scope: scope, appended: map[[2]id]id{}, graves: map[[3]id]id{},
+		judged: map[[mostWorkers + 1]id]standing{}, visited: map[uint64]bool{}, seed: maphash.MakeSeed(),
+		config: step.Config{Shape: step.Shape{Stages: len(stages), Microbatches: scope.microbatches, Ring: scope.ring}, Depth: max(1, scope.steps), Forgo: scope.forgo},
+	}
+	for stage, word := range stages {
+		for _, kind := range word {
+			i := len(s.stageOf)
+			s.stageOf = append(s.stageOf, stage)
+			s.workers = append(s.workers, s.newWorker(i, kinds[kind]))
+			s.first.workers[i] = s.workers[i].start()
+		}
+	}
+	s.leader = s.newLeader()
+	s.first.leader, s.first.ledger = s.leader.start(), s.ledgers.id(nil)
+	return s
+}
+
+// visit goes depth first. Each fault uses up some of the scope's, so a path that meets itself has none, and is a livelock.
+func (s *search) visit(st state) {
+	hash := maphash.Comparable(s.seed, st)
+	if isOnPath, isVisited := s.visited[hash]; isOnPath {
+		violate("the step goes round in circles")
+	} else if isVisited {
+		return
+	}
+	s.visited[hash] = true
+	if standing := s.check(&st); standing.decided < max(1, s.steps) {
+		s.goOn(st)
+	} else if standing.commits == standing.decided {
+		s.commits++
+	} else {
+		s.others++
+	}
+	s.visited[hash] = false
+}
+
+func (s *search) goOn(st state) {
+	moves := false
+	for _, a := range s.actions(&st) {
+		moves = (s.try(st, a) && a.fault == 0) || moves
+	}
+	if moves || s.try(st, timer) {
+		return
+	}
+	if !s.leader.view(st.leader).isIdle || !slices.Contains(s.able(&st, step.Key{}), false) {
+		violate("the step stands still")
+	}
+	s.others++ // no step opens while a stage has no worker
+}
+
+// try follows an action, and reports whether it changes anything.
+func (s *search) try(st state, a action) (changes bool) {
+	s.path = append(s.path, a)
+	next := st
+	a.do(s, &next, a.who, a.id)
+	if changes = next != st; changes {
+		if a.fault != 0 {
+			next.faults++
+		}
+		s.hurry(&next)
+		s.transitions++
+		s.visit(next)
+	}
+	s.path = s.path[:len(s.path)-1]
+	return changes
+}
+
+func (s *search) trace() string {
+	var lines strings.Builder
+	for i, a := range s.path {
+		fmt.Fprintf(&lines, "%d. %s\n", i+1, s.describe(a))
+	}
+	return lines.String()
+}

@@ -1,0 +1,155 @@
+package step
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// A repair is spread over so many workers that it takes no longer than this. Each one more may cost a second contribution.
+	repairWithinS = 1
+	// A seat sheds cells if its share is this many times what its rate now calls for, and it would end so much after its stage.
+	overloaded, lateByS = 1.5, 1
+)
+
+// A taker is a worker that could be granted cells.
+type taker struct {
+	Candidate
+	seat int // 0 if it needs a new one
+	left int
+}
+
+// deal returns the record that opens a step, or none while some stage has no worker.
+func (s *Step) deal(key Key, roster [][]Candidate) []Record {
+	r := Record{Key: key}
+	takers := make([][]taker, s.Stages)
+	for stage := range takers {
+		if takers[stage] = s.takers(roster[stage], nil); len(takers[stage]) == 0 {
+			return nil
+		}
+	}
+	for position := range s.Positions() {
+		stage, first := s.Cell(position, 0)
+		s.divide(&r, stage, span(first, first+s.Microbatches), takers[stage])
+	}
+	return []Record{r}
+}
+
+// takers lists the workers of a stage that could take cells, once these fences are stored. Those that are giving cells up,
+// or were fenced, take some only if nobody else can.
+func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
+	var sound, doubtful []taker
+	for _, candidate := range candidates {
+		if !(candidate.Rate > 0 && candidate.Rate <= math.MaxFloat32) {
+			continue
+		}
+		seat := s.seat(s.latest[candidate.Worker])
+		if seat == nil {
+			sound = append(sound, taker{Candidate: candidate})
+			continue
+		}
+		fault := seat.fault
+		if i := slices.IndexFunc(fences, func(f Fence) bool { return f.Seat == seat.Number }); i >= 0 {
+			fault = max(fault, fences[i].Fault)
+		}
+		switch {
+		case seat.isClosed || fault >= Refusal:
+		case fault != 0:
+			doubtful = append(doubtful, taker{Candidate: candidate})
+		case overlap(seat.yielded, seat.holds):
+			doubtful = append(doubtful, taker{candidate, seat.Number, seat.left()})
+		default:
+			sound = append(sound, taker{candidate, seat.Number, seat.left()})
+		}
+	}
+	if len(sound) == 0 {
+		return doubtful
+	}
+	return sound
+}
+
+// quickest returns as few takers as can do so many cells in good time, beginning with the one that would end first by itself.
+func quickest(takers []taker, cells int) []taker {
+	aloneS := func(t taker) float64 { return float64(t.left+cells) / t.Rate }
+	slices.SortStableFunc(takers, func(a, b taker) int { return cmp.Compare(aloneS(a), aloneS(b)) })
+	rate := 0.0
+	for i, t := range takers {
+		if rate += t.Rate; float64(cells) <= repairWithinS*rate {
+			return takers[:i+1]
+		}
+	}
+	return takers
+}
+
+// divide grants cells in runs, by rate, and seats those takers that need it. Runs keep a record short, and a worker's neighbours few.
+func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
+	var total, sum float64
+	for _, t := range takers {
+		total += t.Rate
+	}
+	numbers, from := slices.Collect(cells.All()), 0
+	for i := range takers {
+		t := &takers[i]
+		sum += t.Rate
+		to := int(math.Round(sum / total * float64(len(numbers))))
+		if to == from {
+			continue
+		}
+		if t.seat == 0 {
+			r.Seats = append(r.Seats, Seating{t.Worker, stage})
+			t.seat = len(s.seats) + len(r.Seats)
+		}
+		grant := Share{Seat: t.seat}
+		for _, cell := range numbers[from:to] {
+			grant.Cells.Add(cell)
+		}
+		r.Grants, from = append(r.Grants, grant), to
+	}
+}
+
+// advise brings every seat's advice up to date.
+func (s *Step) advise(roster [][]Candidate, isOldest bool) {
+	isComplete := isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
+	for stage, row := range s.stages {
+		sheds, contributors := s.sheds(stage, s.takers(roster[stage], nil)), 0
+		for _, number := range row.seats {
+			contributors += min(1, len(s.seat(number).contributions))
+		}
+		for _, number := range row.seats {
+			seat := s.seat(number)
+			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: isComplete}
+			advice.Hurry = s.hasFences && 2*contributors > len(row.seats) && len(seat.contributions) == 0
+			if shed := sheds[number]; shed > 0 && isEmpty(advice.Shed) {
+				advice.Shed = lowest(without(seat.owes, seat.counted), shed)
+			}
+			if s.isShortened && stage == 0 && s.skipped.CountWithout() < s.Microbatches/2 {
+				advice.Skip = without(seat.holds, s.moved)
+			}
+			seat.setAdvice(advice)
+		}
+	}
+}
+
+func (s *seat) setAdvice(a Advice) {
+	old := s.advice
+	isNew := a.Hurry != old.Hurry || a.Complete != old.Complete || !areEqual(a.Shed, old.Shed) || !areEqual(a.Skip, old.Skip)
+	s.advice, s.hasNews = a, s.hasNews || (isNew && !s.isFenced())
+}
+
+// sheds says by how many cells each seat of a stage that has slowed down is behind the others.
+// One that only waits for a repair elsewhere has no more than its share, and sheds nothing.
+func (s *Step) sheds(stage int, takers []taker) map[int]int {
+	var rate, left float64
+	for _, t := range takers {
+		rate, left = rate+t.Rate, left+float64(t.left)
+	}
+	sheds, shareS, leftS := map[int]int{}, float64(s.Width(stage))/rate, left/rate
+	for _, t := range takers {
+		isLate := float64(t.left)/t.Rate > leftS+lateByS
+		if isLate && float64(s.seat(t.seat).owes.CountWithout())/t.Rate > overloaded*shareS {
+			sheds[t.seat] = t.left - int(leftS*t.Rate)
+		}
+	}
+	return sheds
+}

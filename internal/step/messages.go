@@ -1,0 +1,100 @@
+package step
+
+// A Key names one try at a step. Work under two keys is never mixed.
+type Key struct {
+	Step, Plan uint64
+	// Base is the step after which the state was as the microbatches need it.
+	Base uint64
+	// Entry opened the step. It tells this try from one that an abort has voided.
+	Entry uint64
+}
+
+// A Worker is one run of a peer's process.
+type Worker struct{ Peer, Incarnation uint64 }
+
+// A Seat is a worker's place in one step, with one sum. A worker that was fenced can only go on in a new one.
+// They are numbered from 1, and the zero value is nobody.
+type Seat struct {
+	Worker
+	Number int
+}
+
+// An ID names a contribution.
+type ID struct {
+	Worker
+	Serial uint64
+}
+
+// A Contribution is one vector: the sum of the gradients of some cells. It is whole or absent, and never changes.
+type Contribution struct {
+	ID
+	Seat   int
+	Cells  Set
+	Weight float64
+}
+
+// An Order is all that a worker needs to know. Orders may be lost, repeated and overtaken.
+type Order struct {
+	To Worker
+	// Version is the number of the ledger's last entry, so the orders of two leaders compare too.
+	Version uint64
+	// Steps has the oldest first. A step that is not here is over for this worker.
+	Steps []Assignment
+}
+
+// An Assignment is a seat's part of a table.
+type Assignment struct {
+	Key
+	Shape
+	Seat  Seat
+	Stage int
+	// Granted is the entry that last gave the seat cells. It ends the yields from before it.
+	Granted uint64
+	// Holds has the cells whose parcels are this seat's business, and Owes those that it is to count.
+	Holds, Owes Set
+	// Before and After say who holds the cells beside those.
+	Before, After []Link
+	Advice
+}
+
+// A Link is a neighbour, with the assignment's own cells that border on the neighbour's.
+type Link struct {
+	Seat  Seat
+	Cells Set
+}
+
+// Advice is the part of an assignment that is not in the ledger. None of it can make a step count wrongly.
+type Advice struct {
+	// Shed has cells to yield unless they are counted, and Skip those to yield unless they are begun.
+	Shed, Skip Set
+	// Hurry says that the stage's others have contributed, so that cells which are stuck should not keep the rest back.
+	Hurry bool
+	// Complete says that every cell of every stage is counted.
+	Complete bool
+}
+
+// A Report is all that a worker has to say. Reports may be lost, repeated and overtaken.
+type Report struct {
+	From Worker
+	// Version is that of the order which it follows.
+	Version uint64
+	Steps   []Account
+}
+
+// An Account is a seat's word on its assignment. Under one value of Granted it only grows.
+type Account struct {
+	Key
+	Seat    int
+	Granted uint64
+	// Counted has the cells that are in its contributions or in its open sum.
+	Counted       Set
+	Contributions []Contribution
+	// Yielded has cells for which it will run no pass, unless it is granted more. Of those in the first position,
+	// Unbegun has the ones that have had none.
+	Yielded, Unbegun Set
+	// Closed says that it will run no more passes in this step.
+	Closed bool
+	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.
+	Failed  bool
+	Refused Set
+}

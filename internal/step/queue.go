@@ -1,0 +1,235 @@
+package step
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/assert"
+)
+
+// Config is the same for all of a run's leaders.
+type Config struct {
+	Shape
+	// Depth is how many steps may be open. A step's base is at most so many steps before it, so 1 is a run without overlap.
+	Depth int
+	// Patience is how long the oldest step may compute without getting further.
+	Patience time.Duration
+	// Forgo is the share of a stage's cells that it may do without, if a lost worker had counted them. It is off by default,
+	// as the step's gradient is then no longer that of one process. Set it to 0.1 only to race it against repair, over which
+	// it gains little (journal/532-what-a-death-costs.md).
+	Forgo float64
+}
+
+// A Queue has a run's open steps, as one leader sees them. It is not safe for concurrent use.
+type Queue struct {
+	config  Config
+	version uint64 // the last entry
+	decided uint64 // the last step that has an outcome
+	open    []*Step
+	waiting *Step
+	// proposal stands until an entry of its number is stored. A write that seems to have failed may still land.
+	proposal *Entry
+	ended    []Worker // whose assignments have ended, and who have not been told
+	tickedAt time.Time
+}
+
+// New returns a queue as it was just before the entry Oldest, when no step after decided was open.
+// A new leader gives it that entry and all later ones, before anything else.
+func New(config Config, decided, oldest uint64) *Queue {
+	assert.That(config.Depth > 0 && config.Stages > 0 && config.Microbatches > 0 && oldest > 0, "a step has cells, and room in the queue")
+	q := &Queue{config: config, version: oldest - 1, decided: decided}
+	q.wait()
+	return q
+}
+
+func (q *Queue) wait() { q.waiting = &Step{table: newTable(q.config.Shape)} }
+
+// Oldest returns New's arguments for the next leader. Earlier entries may be deleted.
+func (q *Queue) Oldest() (decided, oldest uint64) {
+	if len(q.open) == 0 {
+		return q.decided, q.version + 1
+	}
+	return q.decided, q.open[0].key.Entry
+}
+
+// Open lists the open steps, the oldest first. The caller must not change the list.
+func (q *Queue) Open() []*Step { return q.open }
+
+func (q *Queue) find(key Key) *Step {
+	if i := slices.IndexFunc(q.open, func(s *Step) bool { return s.key == key }); i >= 0 {
+		return q.open[i]
+	}
+	return nil
+}
+
+// Hear takes a worker's report. One that follows an entry which this leader has yet to see is ignored.
+func (q *Queue) Hear(report Report) {
+	if report.Version > q.version {
+		return
+	}
+	for _, account := range report.Steps {
+		if s := q.find(account.Key); s != nil {
+			if seat := s.seatOf(report.From); seat != nil && seat.Number == account.Seat {
+				seat.hear(account)
+			}
+		}
+	}
+}
+
+// Order is what a worker should be doing. Send it when News names the worker, and repeat it now and then.
+func (q *Queue) Order(worker Worker) Order {
+	order := Order{To: worker, Version: q.version}
+	for _, s := range q.open {
+		if seat := s.seatOf(worker); seat != nil {
+			order.Steps = append(order.Steps, s.assignment(seat))
+		}
+	}
+	return order
+}
+
+// News returns, once, the workers whose orders have changed.
+func (q *Queue) News() []Worker {
+	news := q.ended
+	q.ended = nil
+	for _, s := range q.open {
+		for _, seat := range s.seats {
+			if seat.hasNews {
+				news, seat.hasNews = append(news, seat.Worker), false
+			}
+		}
+	}
+	slices.SortFunc(news, func(a, b Worker) int {
+		return cmp.Or(cmp.Compare(a.Peer, b.Peer), cmp.Compare(a.Incarnation, b.Incarnation))
+	})
+	return slices.Compact(news)
+}
+
+// Proposal is the entry that the ledger should store next, or nil. Write it until Stored has had one of its number.
+func (q *Queue) Proposal() *Entry { return q.proposal }
+
+// Stored takes the ledger's next entry, whichever leader wrote it, and returns the steps that it ends.
+func (q *Queue) Stored(entry Entry) (ended []*Step) {
+	assert.That(entry.Number == q.version+1, "entries come in order, and each once")
+	q.version, q.proposal = entry.Number, nil
+	for _, r := range entry.Records {
+		if r.Entry == entry.Number {
+			assert.That(r.Step == q.decided+uint64(len(q.open))+1, "steps open in order")
+			q.waiting.beginComputing(r.Key)
+			q.open = append(q.open, q.waiting)
+			q.wait()
+		}
+		switch s := q.find(r.Key); {
+		case s == nil: // a new leader reads past the last records of steps that are decided
+		case r.Commit != nil || r.Abort != nil:
+			ended = q.end(s, r)
+		default:
+			s.apply(entry.Number, r)
+		}
+	}
+	for _, s := range q.open {
+		if s.phase == Committing {
+			s.retract()
+		}
+		s.review()
+	}
+	return ended
+}
+
+// end takes an outcome. An abort voids the later steps too, as they may rest on a guess of this one's update.
+func (q *Queue) end(s *Step, r Record) (ended []*Step) {
+	assert.That(s == q.open[0], "steps are decided in order")
+	ended = []*Step{s}
+	if r.Commit != nil {
+		s.endCommitted(r.Commit)
+	} else {
+		s.endAborted(r.Abort)
+		for _, later := range q.open[1:] {
+			later.endAborted(abortf(Voided, "step %d aborted", s.key.Step))
+			ended = append(ended, later)
+		}
+	}
+	for _, over := range ended {
+		for _, seat := range over.seats {
+			q.ended = append(q.ended, seat.Worker)
+		}
+	}
+	q.decided, q.open = s.key.Step, slices.Clone(q.open[len(ended):])
+	return ended
+}
+
+// Tick weighs what has been heard, and makes a proposal if there is none and the ledger lacks something.
+func (q *Queue) Tick(now time.Time, world World) {
+	const longestTick = time.Second // the leader's own pause is nobody's fault
+	passed := min(now.Sub(q.tickedAt), longestTick)
+	q.tickedAt = now
+	if q.proposal != nil {
+		return
+	}
+	entry, decided, open := Entry{Number: q.version + 1}, q.decided, len(q.open)
+	for i, s := range q.open {
+		roster, rounds := world.Roster(s.key), s.hearRounds(world)
+		s.review()
+		s.advise(roster, i == 0)
+		r, abort := s.repair(roster, rounds, q.config.Forgo)
+		if i == 0 {
+			s.age(passed)
+			r = s.conclude(r, abort, q.config.Patience, rounds)
+		}
+		switch {
+		case r.Abort != nil:
+			q.proposal = &Entry{Number: entry.Number, Records: []Record{r}}
+			return
+		case r.Commit != nil:
+			s.beginCommitting()
+			decided, open = decided+1, open-1
+			entry.Records = append(entry.Records, r)
+		case abort == nil && r.changes(): // a later step that is beyond repair waits for its turn to abort
+			entry.Records = append(entry.Records, r)
+		}
+	}
+	if open < q.config.Depth {
+		entry.Records = append(entry.Records, q.opening(world, Key{Step: decided + uint64(open) + 1, Base: decided, Entry: entry.Number})...)
+	}
+	if len(entry.Records) > 0 {
+		q.proposal = &entry
+	}
+}
+
+// opening returns the record that deals the waiting step, or none if that must wait longer.
+func (q *Queue) opening(world World, key Key) []Record {
+	plan, mayOpen := world.Plan(key.Step, key.Base)
+	if !mayOpen {
+		return nil
+	}
+	key.Plan = plan
+	return q.waiting.deal(key, world.Roster(key))
+}
+
+// conclude returns the oldest step's outcome in place of its repairs, if it has one. A receipt waits while a member's
+// contribution is being voided, but not for repairs that no cell needs.
+func (s *Step) conclude(repairs Record, abort *Abort, patience time.Duration, rounds []Round) Record {
+	receipt, failure := s.decide(patience, rounds)
+	if abort = cmp.Or(abort, failure); abort != nil {
+		return Record{Key: s.key, Abort: abort}
+	}
+	voids := func(f Fence) bool { return len(f.Spared) < len(s.seat(f.Seat).contributions) }
+	if receipt != nil && !slices.ContainsFunc(repairs.Fences, voids) {
+		return Record{Key: s.key, Commit: receipt}
+	}
+	return repairs
+}
+
+// hearRounds also learns of contributions whose senders died before this leader heard them.
+func (s *Step) hearRounds(world World) []Round {
+	rounds := make([]Round, s.Stages)
+	for stage := range rounds {
+		rounds[stage] = world.Round(s.key, stage)
+		for _, c := range rounds[stage].Delivered {
+			if seat := s.seat(c.Seat); seat != nil && !seat.isFenced() && seat.Worker == c.Worker {
+				seat.note(c)
+			}
+		}
+	}
+	return rounds
+}

@@ -1,0 +1,47 @@
+package step
+
+import (
+	"fmt"
+	"math"
+)
+
+// Check says what keeps a receipt from being one batch. It goes by the receipt alone, so anybody can repeat it.
+func (r *Receipt) Check(shape Shape) error {
+	if missing := r.Missing.CountWithout(); 2*missing > shape.Microbatches {
+		return fmt.Errorf("%d of %d microbatches are missing, and a step needs half", missing, shape.Microbatches)
+	}
+	weights, isWhole := make([]float64, shape.Stages), true
+	for stage := range shape.Stages {
+		var covered Set
+		covered.AddAll(r.Forgone[stage])
+		for _, member := range r.Members[stage] {
+			if overlap(member.Cells, covered) {
+				return fmt.Errorf("stage %d has counted a microbatch twice", stage)
+			}
+			covered.AddAll(member.Cells)
+			weights[stage] += member.Weight
+		}
+		if !areEqual(covered, without(span(0, shape.Width(stage)), shape.cellsOf(stage, r.Missing))) {
+			return fmt.Errorf("stage %d has counted other microbatches than the step's", stage)
+		}
+		isWhole = isWhole && isEmpty(r.Forgone[stage])
+	}
+	// A trainer may have left samples out without saying so.
+	const rounding = 1e-6
+	for stage, weight := range weights {
+		if isWhole && math.Abs(weight-weights[0]) > rounding*weights[0] {
+			return fmt.Errorf("stage %d weighs the batch as %g, and stage 0 as %g", stage, weight, weights[0])
+		}
+	}
+	return nil
+}
+
+// cellsOf returns a stage's cells of some microbatches.
+func (s Shape) cellsOf(stage int, microbatches Set) (cells Set) {
+	for microbatch := range microbatches.All() {
+		for cell := microbatch; cell < s.Width(stage); cell += s.Microbatches {
+			cells.Add(cell)
+		}
+	}
+	return cells
+}

@@ -1,0 +1,118 @@
+package step
+
+import (
+	"slices"
+)
+
+func (r Record) changes() bool { return len(r.Fences)+len(r.Grants) > 0 || !isEmpty(r.Skipped) }
+
+// repair returns the record that fences whoever is lost, and finds new holders for their cells and for those that are yielded.
+// That is the one rule, for every fault at every moment. It returns an abort where that cannot help.
+func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Record, *Abort) {
+	r := Record{Key: s.key}
+	for stage := range s.stages {
+		row, isListed := &s.stages[stage], map[Worker]bool{}
+		for _, candidate := range roster[stage] {
+			isListed[candidate.Worker] = true
+		}
+		vacant, mayForgo := slices.Clone(row.unheld), int(forgo*float64(s.Width(stage)))-row.forgone.CountWithout()
+		var yields []Share
+		var offered Set
+		for _, number := range row.seats {
+			seat := s.seat(number)
+			fence := seat.fence(isListed[seat.Worker], rounds[stage])
+			if overlap(fence.Refused, row.refused) {
+				return r, abortf(RefusedTwice, "two workers of stage %d got no sound gradient from one microbatch: check the data, the model and the learning rate", stage)
+			}
+			if fence.Fault != 0 {
+				fence.Forgone = seat.forgoes(fence, mayForgo)
+				mayForgo -= fence.Forgone.CountWithout()
+				r.Fences = append(r.Fences, fence)
+				vacant.AddAll(seat.holds)
+			} else if cells := seat.offered(); !isEmpty(cells) {
+				r.Skipped.AddAll(s.skippable(seat, cells, r.Skipped.CountWithout()))
+				offered.AddAll(cells)
+				yields = append(yields, Share{number, without(cells.Intersect(seat.owes), seat.counted)})
+			}
+		}
+		vacant.AddAll(offered)
+		vacant.RemoveAll(s.cellsOf(stage, r.Skipped))
+		if isEmpty(vacant) {
+			continue
+		}
+		if takers := s.takers(roster[stage], r.Fences); len(takers) > 0 {
+			r.Yields = append(r.Yields, yields...)
+			s.divide(&r, stage, vacant, quickest(takers, vacant.CountWithout()))
+		} else if offered.AddAll(row.unheld); s.isNeeded(offered) {
+			return r, abortf(NoWorker, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
+		}
+	}
+	return r, nil
+}
+
+// fence returns the one that a seat needs now. Its Fault is 0 if it needs none.
+func (s *seat) fence(isListed bool, round Round) Fence {
+	f := Fence{Seat: s.Number, Refused: slices.Clone(s.refused)}
+	isDropped := false
+	for _, c := range s.contributions {
+		switch {
+		case slices.Contains(round.Refused, c.ID):
+			f.Refused.AddAll(c.Cells)
+		case slices.Contains(round.Dropped, c.ID):
+			isDropped = true
+		case s.isFenced() || slices.ContainsFunc(round.Delivered, func(d Contribution) bool { return d.ID == c.ID }):
+			f.Spared = append(f.Spared, c)
+		}
+	}
+	switch {
+	case s.contradicts || !isWithin(s.counted, s.owes):
+		f.Fault, f.Spared = Contradiction, nil
+	case !isEmpty(f.Refused):
+		f.Fault = Refusal
+	case isDropped:
+		f.Fault = Undelivered
+	case s.hasFailed:
+		f.Fault = Failure
+	case !isListed && !s.isFenced():
+		f.Fault = Absence
+	}
+	return f
+}
+
+// forgoes returns the cells that a fence voids and that need no more passes for other stages' sake, if they are few enough.
+func (s *seat) forgoes(f Fence, most int) Set {
+	void := s.counted.Intersect(s.owes)
+	for _, c := range f.Spared {
+		void.RemoveAll(c.Cells)
+	}
+	if void.CountWithout() > most {
+		return nil
+	}
+	return void
+}
+
+// skippable returns the microbatches among a seat's yields that no stage can have counted, as far as the step may do without them.
+func (s *Step) skippable(seat *seat, offered Set, already int) Set {
+	if !s.isShortened || seat.stage != 0 {
+		return nil
+	}
+	unbegun := without(offered.Intersect(seat.unbegun).Intersect(span(0, s.Microbatches)), s.moved)
+	return lowest(unbegun, s.Microbatches/2-s.skipped.CountWithout()-already)
+}
+
+// isNeeded reports whether some stage is known to lack the microbatch of one of these cells.
+func (s *Step) isNeeded(cells Set) bool {
+	var lacking, microbatches Set
+	for _, row := range s.stages {
+		lacking.AddAll(row.unowed)
+	}
+	for _, seat := range s.seats {
+		if seat.isHeard {
+			lacking.AddAll(without(seat.owes, seat.counted))
+		}
+	}
+	for cell := range cells.All() {
+		microbatches.Add(cell % s.Microbatches)
+	}
+	return overlap(s.cellsOf(0, microbatches), lacking)
+}

@@ -1,0 +1,77 @@
+package step
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A Set has cells of one stage, or else microbatches. One that is in a message or an entry never changes.
+type Set = vector.Set
+
+// A Shape is that of a step's table.
+//
+// A microbatch passes one position in each stage. In a ring it ends with one more, the loss, which the first stage computes.
+// A cell has the number of its microbatch, and a ring's losses follow the first stage's other cells.
+type Shape struct {
+	Stages, Microbatches int
+	Ring                 bool
+}
+
+// Positions counts the cells that a microbatch has.
+func (s Shape) Positions() int {
+	if s.Ring {
+		return s.Stages + 1
+	}
+	return s.Stages
+}
+
+// Width counts a stage's cells.
+func (s Shape) Width(stage int) int {
+	if s.Ring && stage == 0 {
+		return 2 * s.Microbatches
+	}
+	return s.Microbatches
+}
+
+// Place undoes Cell.
+func (s Shape) Place(stage, cell int) (position, microbatch int) {
+	return stage + cell/s.Microbatches*s.Stages, cell % s.Microbatches
+}
+
+// Cell names a microbatch's cell at a position.
+func (s Shape) Cell(position, microbatch int) (stage, cell int) {
+	return position % s.Stages, position/s.Stages*s.Microbatches + microbatch
+}
+
+func span(from, to int) (set Set) {
+	set.AddRange(from, to)
+	return set
+}
+
+func without(set Set, others ...Set) Set {
+	rest := slices.Clone(set)
+	for _, other := range others {
+		rest.RemoveAll(other)
+	}
+	return rest
+}
+
+func isWithin(set Set, others ...Set) bool { return set.CountWithout(others...) == 0 }
+
+func isEmpty(set Set) bool { return set.CountWithout() == 0 }
+
+func overlap(a, b Set) bool { return a.CountWithout(b) < a.CountWithout() }
+
+func areEqual(a, b Set) bool { return isWithin(a, b) && isWithin(b, a) }
+
+// lowest returns the first n of a set, or all if it has no more.
+func lowest(set Set, n int) (first Set) {
+	for cell := range set.All() {
+		if n--; n < 0 {
+			break
+		}
+		first.Add(cell)
+	}
+	return first
+}

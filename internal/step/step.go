@@ -1,0 +1,190 @@
+package step
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/assert"
+)
+
+// A Phase is how far a step has come.
+//
+//	Waiting -> Computing -> Reducing -> Committing -> Committed
+//	               ^-----------' ^----------'
+//	                  repair      another leader's entry came first
+//
+// The ledger has the last word, so any open step may turn out to be Committed or Aborted by an earlier leader.
+type Phase uint8
+
+// The phases.
+const (
+	// Waiting is not in the ledger yet.
+	Waiting Phase = iota
+	// Computing has a cell that is in no contribution.
+	Computing
+	// Reducing waits for every stage's round to have the average of its contributions.
+	Reducing
+	// Committing has its receipt on the way to the ledger.
+	Committing
+	Committed
+	Aborted
+)
+
+func (p Phase) String() string {
+	return [...]string{"waiting", "computing", "reducing", "committing", "committed", "aborted"}[p]
+}
+
+// A Step is one try at a step, in all stages.
+type Step struct {
+	table
+	key   Key
+	phase Phase
+	// receipt is set once it is Committed, and abort once it is Aborted.
+	receipt *Receipt
+	abort   *Abort
+
+	// What the conductor has asked for. The next leader must ask again.
+	doom        *Abort
+	isShortened bool
+
+	mostDone int           // the most progress that there has been, so that a repair never restarts the clock
+	still    time.Duration // since then
+}
+
+// Key is zero while the step is Waiting.
+func (s *Step) Key() Key { return s.key }
+
+// Phase is as of the last tick or entry.
+func (s *Step) Phase() Phase { return s.phase }
+
+// Outcome has the receipt of a step that is Committed, or the cause of one that is Aborted.
+func (s *Step) Outcome() (*Receipt, *Abort) { return s.receipt, s.abort }
+
+// Doom has the step aborted, unless its receipt is on its way already.
+func (s *Step) Doom(abort Abort) { s.doom = &abort }
+
+// Shorten has all stages do without the microbatches that nobody has begun, up to half of the batch.
+func (s *Step) Shorten() { s.isShortened = true }
+
+// Members lists the contributions that a stage's round is to average, and says whether they are all that it needs.
+func (s *Step) Members(stage int) (members []Contribution, areAll bool) {
+	areAll = isEmpty(s.stages[stage].unowed)
+	for _, number := range s.stages[stage].seats {
+		seat := s.seat(number)
+		members = append(members, seat.contributions...)
+		areAll = areAll && isWithin(seat.owes, seat.contributed)
+	}
+	return members, areAll
+}
+
+func (s *Step) isCovered() bool {
+	lacks := func(seat *seat) bool { return !isWithin(seat.owes, seat.contributed) }
+	return !slices.ContainsFunc(s.seats, lacks) && !slices.ContainsFunc(s.stages, func(row stage) bool { return !isEmpty(row.unowed) })
+}
+
+// review moves between the phases that follow from the table and the accounts.
+func (s *Step) review() {
+	switch isCovered := s.isCovered(); {
+	case s.phase == Computing && isCovered:
+		s.beginReducing()
+	case s.phase == Reducing && !isCovered:
+		s.beginRepair()
+	}
+}
+
+func (s *Step) beginComputing(key Key) {
+	assert.That(s.phase == Waiting, "a step is opened once")
+	s.key, s.phase = key, Computing
+}
+
+func (s *Step) beginReducing() {
+	assert.That(s.phase == Computing, "reducing follows computing")
+	s.phase = Reducing
+}
+
+func (s *Step) beginRepair() {
+	assert.That(s.phase == Reducing, "only a step that was covered goes back to computing")
+	s.phase = Computing
+}
+
+func (s *Step) beginCommitting() {
+	assert.That(s.phase == Reducing, "committing follows reducing")
+	s.phase = Committing
+}
+
+// retract is for a receipt that can no longer be stored, as another entry has its number.
+func (s *Step) retract() {
+	assert.That(s.phase == Committing, "only a receipt is retracted")
+	s.phase = Reducing
+}
+
+func (s *Step) endCommitted(receipt *Receipt) {
+	assert.That(s.isOpen(), "a step has one outcome")
+	s.phase, s.receipt = Committed, receipt
+}
+
+func (s *Step) endAborted(abort *Abort) {
+	assert.That(s.isOpen(), "a step has one outcome")
+	s.phase, s.abort = Aborted, abort
+}
+
+func (s *Step) isOpen() bool { return s.phase > Waiting && s.phase < Committed }
+
+// age lets time pass for the oldest step.
+func (s *Step) age(passed time.Duration) {
+	done := 0
+	for _, seat := range s.seats {
+		done += seat.counted.CountWithout() + seat.contributed.CountWithout()
+	}
+	if done > s.mostDone {
+		s.mostDone, s.still = done, 0
+	} else if s.phase == Computing { // a round has its own hard end
+		s.still += passed
+	}
+}
+
+// decide returns the oldest step's receipt, once every round has the average of exactly its members, or else why it cannot have one.
+func (s *Step) decide(patience time.Duration, rounds []Round) (*Receipt, *Abort) {
+	if s.doom != nil {
+		return nil, s.doom
+	}
+	if s.still > patience {
+		return nil, abortf(Overdue, "no microbatch got further for %v: check the workers' links and trainers, or set a longer deadline", patience)
+	}
+	if stage := slices.IndexFunc(rounds, func(r Round) bool { return r.Failure != "" }); stage >= 0 {
+		return nil, abortf(RoundFailed, "stage %d: %s", stage, rounds[stage].Failure)
+	}
+	if s.phase != Reducing {
+		return nil, nil
+	}
+	receipt := &Receipt{Missing: slices.Clone(s.skipped)}
+	for stage, round := range rounds {
+		members, _ := s.Members(stage)
+		if !round.averages(members) {
+			return nil, nil
+		}
+		receipt.Members = append(receipt.Members, members)
+		receipt.Forgone = append(receipt.Forgone, slices.Clone(s.stages[stage].forgone))
+	}
+	if err := receipt.Check(s.Shape); err != nil {
+		return nil, abortf(Mismatch, "%v: check that all stages' trainers run the same code on the same data", err)
+	}
+	return receipt, nil
+}
+
+// assignment is that of a seat that is not fenced.
+func (s *Step) assignment(seat *seat) Assignment {
+	return Assignment{
+		Key: s.key, Shape: s.Shape, Seat: seat.Seat, Stage: seat.stage, Granted: seat.granted,
+		Holds: slices.Clone(seat.holds), Owes: slices.Clone(seat.owes),
+		Before: s.links(seat, -1), After: s.links(seat, 1), Advice: seat.advice,
+	}
+}
+
+// seatOf returns a worker's seat, or nil if it has none or that is fenced.
+func (s *Step) seatOf(worker Worker) *seat {
+	if seat := s.seat(s.latest[worker]); seat != nil && !seat.isFenced() {
+		return seat
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+// A worker holds at most so many requests for an order that it has yet to get. Others come again at a Retry.
+const mostEarly = 1024
+
+// A Trace tells apart the activations that a microbatch can have at one place. A deterministic pass hands its input's on,
+// and any other draws a new one. A gradient has that of the activation for which it was made, and fits no other.
+type Trace struct {
+	Seat int
+	Draw uint64
+}
+
+// A Route is that of a message between two seats of a step. The peer must see to it that From names the true sender.
+type Route struct {
+	step.Key
+	From, To step.Seat
+}
+
+// A Request asks a neighbour for parcels, each of which it then sends once. Requests may be lost, repeated and overtaken.
+type Request struct {
+	Route
+	// Version is that of the sender's order.
+	Version uint64
+	// Outputs and Gradients name the receiver's cells.
+	Outputs   step.Set
+	Gradients []Wanted
+}
+
+// Wanted is the gradient of a cell's input.
+type Wanted struct {
+	Cell  int
+	Trace Trace
+}
+
+// A Parcel is an activation or its gradient, coded. Parcels may be lost, repeated and overtaken.
+type Parcel struct {
+	Route
+	// Cell is the receiver's.
+	Cell       int
+	IsGradient bool
+	// Awaits says that an activation's sender wants its gradient, which saves a request.
+	Awaits bool
+	Trace  Trace
+	Data   []byte
+}
+
+// Outbox returns, once, the messages that are to be sent.
+func (w *Worker) Outbox() ([]Request, []Parcel) {
+	requests, parcels := w.requests, w.parcels
+	w.requests, w.parcels = nil, nil
+	return requests, parcels
+}
+
+// Request takes a neighbour's request.
+func (w *Worker) Request(r Request) {
+	s, isWhole := w.sheet(r.Key, r.To.Number), true
+	find := func(number int, side side) *cell {
+		c := s.cellBeside(r.Route, number, side)
+		isWhole = isWhole && c != nil
+		return c
+	}
+	var asked []*cell
+	for number := range r.Outputs.All() {
+		if c := find(number, after); c != nil {
+			asked = append(asked, c)
+		}
+	}
+	gradients := slices.DeleteFunc(slices.Clone(r.Gradients), func(g Wanted) bool { return find(g.Cell, before) == nil })
+	if !isWhole && r.Version > w.version {
+		if len(w.early) < mostEarly {
+			w.early = append(w.early, r)
+		}
+		return
+	}
+	for _, c := range asked {
+		c.isOutputWanted = true
+		s.advance(c)
+	}
+	for _, g := range gradients {
+		c := s.cells[g.Cell]
+		c.isGradientWanted, c.wanted = true, g.Trace
+		s.advance(c)
+	}
+}
+
+// Receive takes a neighbour's parcel, and keeps its data. It reports whether the parcel came from the holder of the cell beside.
+// It was asked for under an order that this worker has had, so none comes too early.
+func (w *Worker) Receive(p Parcel) (isTaken bool) {
+	s, from := w.sheet(p.Key, p.To.Number), before
+	if p.IsGradient {
+		from = after
+	}
+	c := s.cellBeside(p.Route, p.Cell, from)
+	if c == nil {
+		return false
+	}
+	if p.IsGradient {
+		s.takeGradient(c, p)
+	} else {
+		s.takeInput(c, p)
+	}
+	s.advance(c)
+	return true
+}
+
+// Retry asks a peer again for all that it has yet to send. Call it when a connection to that peer is made anew, and when
+// the peer is awaited and has sent nothing for a while. It costs at most the parcels that are on their way.
+func (w *Worker) Retry(peer uint64) {
+	for _, s := range w.sheets {
+		for number := range s.Holds.All() {
+			if c := s.cells[number]; c != nil && c.hasAsked && c.awaited().Peer == peer {
+				c.hasAsked = false
+				s.advance(c)
+			}
+		}
+	}
+}
+
+// Awaited lists the peers that have yet to answer a request.
+func (w *Worker) Awaited() (peers []uint64) {
+	for _, s := range w.sheets {
+		for _, c := range s.cells {
+			if c.hasAsked && !slices.Contains(peers, c.awaited().Peer) {
+				peers = append(peers, c.awaited().Peer)
+			}
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
+// cellBeside returns a cell if a message about it comes from its neighbour on one side. So a seat is refused from the moment
+// that this worker knows of its fence. The sheet may be nil.
+func (s *sheet) cellBeside(route Route, number int, side side) *cell {
+	if s == nil || route.To != s.Seat {
+		return nil
+	}
+	if c := s.cells[number]; c != nil && c.beside[side] == route.From {
+		return c
+	}
+	return nil
+}
+
+// across returns the route to a cell's neighbour, and the number of that one's cell.
+func (s *sheet) across(c *cell, side side) (Route, int) {
+	_, number := s.Cell(c.position+2*int(side)-1, c.microbatch)
+	return Route{s.Key, s.Seat, c.beside[side]}, number
+}
+
+// ask requests the parcel that a cell waits for, unless it has done so, or nobody holds the cell beside.
+func (s *sheet) ask(c *cell, side side) {
+	route, number := s.across(c, side)
+	if c.hasAsked || route.To.Number == 0 {
+		return
+	}
+	c.hasAsked = true
+	w := s.worker
+	i := slices.IndexFunc(w.requests, func(r Request) bool { return r.Route == route })
+	if i < 0 {
+		i, w.requests = len(w.requests), append(w.requests, Request{Route: route})
+	}
+	r := &w.requests[i]
+	r.Version = w.version
+	if side == before {
+		r.Outputs.Add(number)
+	} else {
+		r.Gradients = append(r.Gradients, Wanted{number, c.kept[after].trace})
+	}
+}
+
+// send posts a kept parcel.
+func (s *sheet) send(c *cell, side side, awaits bool) {
+	route, number := s.across(c, side)
+	s.worker.parcels = append(s.worker.parcels, Parcel{
+		Route: route, Cell: number, IsGradient: side == before, Awaits: awaits, Trace: c.kept[side].trace, Data: c.kept[side].data,
+	})
+}

@@ -1,0 +1,113 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+// A sheet is the worker's part in one step, in one seat.
+type sheet struct {
+	step.Assignment
+	worker *Worker
+	cells  map[int]*cell // those that it holds
+	ready  []*cell       // for the trainer, the next last
+
+	// sum has the counted cells that are in no contribution yet, and cut those of the one that the trainer is making.
+	counted, sum, cut step.Set
+	counting          int // the tasks with the trainer that will add to the sum
+	contributions     []step.Contribution
+	yielded, unbegun  step.Set
+	hasFailed         bool
+	refused           step.Set
+
+	underWay  int // microbatches, from the first position
+	draws     uint64
+	keptBytes int
+}
+
+func (s *sheet) follow(a step.Assignment) {
+	if a.Granted != s.Granted {
+		s.yielded, s.unbegun = nil, nil
+	}
+	s.Assignment = a
+	if s.hasFailed {
+		return
+	}
+	beside := map[int]*[2]step.Seat{}
+	for number := range a.Holds.All() {
+		beside[number] = new([2]step.Seat)
+		if s.cells[number] == nil {
+			c := &cell{number: number}
+			c.position, c.microbatch = a.Place(a.Stage, number)
+			s.cells[number] = c
+		}
+	}
+	for side, links := range [...][]step.Link{before: a.Before, after: a.After} {
+		for _, link := range links {
+			for number := range link.Cells.Intersect(a.Holds).All() {
+				beside[number][side] = link.Seat
+			}
+		}
+	}
+	for number, c := range s.cells {
+		if beside[number] == nil {
+			s.remove(c)
+			continue
+		}
+		c.meet(before, beside[number][before])
+		c.meet(after, beside[number][after])
+		isSkipped := a.Skip.Has(number) && c.position == 0 && !c.isBegun
+		if (isSkipped || a.Shed.Has(number)) && s.lacks(c) && !c.isWithTrainer() {
+			s.yield(c)
+		}
+	}
+	s.advanceAll()
+}
+
+// remove is for a cell that was yielded or skipped, so it has no pass.
+func (s *sheet) remove(c *cell) {
+	s.keep(c, before, kept{})
+	s.keep(c, after, kept{})
+	delete(s.cells, c.number)
+}
+
+func (s *sheet) advanceAll() {
+	if s.hasFailed {
+		return
+	}
+	for number := range s.Holds.All() {
+		s.advance(s.cells[number])
+	}
+}
+
+// lacks reports whether a cell's next backward pass counts.
+func (s *sheet) lacks(c *cell) bool { return s.Owes.Has(c.number) && !s.counted.Has(c.number) }
+
+func (s *sheet) isClosed() bool { return s.Entry <= s.worker.closedThrough }
+
+// yield promises that the seat runs no pass for a cell, until its next grant.
+func (s *sheet) yield(c *cell) {
+	s.worker.hasNews = s.worker.hasNews || !s.yielded.Has(c.number)
+	s.yielded.Add(c.number)
+	if c.position == 0 && !c.isBegun {
+		s.unbegun.Add(c.number)
+	}
+}
+
+// fail ends the seat's work. It only waits for its fence.
+func (s *sheet) fail(refused step.Set) {
+	s.hasFailed, s.worker.hasNews = true, true
+	s.refused.AddAll(refused)
+	s.addKept(-s.keptBytes)
+	s.cells, s.ready, s.underWay = nil, nil, 0
+}
+
+func (s *sheet) account() step.Account {
+	return step.Account{
+		Key: s.Key, Seat: s.Seat.Number, Granted: s.Granted,
+		Counted: slices.Clone(s.counted), Contributions: slices.Clip(s.contributions),
+		Yielded: slices.Clone(s.yielded), Unbegun: slices.Clone(s.unbegun),
+		Closed: s.isClosed(), Failed: s.hasFailed, Refused: slices.Clone(s.refused),
+	}
+}

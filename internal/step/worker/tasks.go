@@ -1,0 +1,203 @@
+package worker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/assert"
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+// A Kind is what a task has the trainer do.
+type Kind uint8
+
+// The kinds. A trainer has one sum for each key and seat, and one graph for each cell of those.
+const (
+	// Forward turns an input into an output, and keeps the graph.
+	Forward Kind = iota
+	// Backward turns that output's gradient into the input's, and frees the graph.
+	Backward
+	// Loss is both at once, in the last position.
+	Loss
+	// Contribute hands the sum in, and begins a new one.
+	Contribute
+	// Forget frees a graph, and Discard all that belongs to a key and seat. These two are not answered.
+	Forget
+	Discard
+)
+
+// A Task is one thing for the trainer to do.
+type Task struct {
+	Kind Kind
+	step.Key
+	Seat                       int
+	Cell, Position, Microbatch int
+	// Counts says that the weights' gradient goes into the sum. Any other pass must leave no mark, not even on batch statistics.
+	Counts bool
+	// Data is the input or the gradient. The first position reads its input from the data set.
+	Data []byte
+	// Serial is that of the contribution.
+	Serial uint64
+}
+
+// A Result is the trainer's answer.
+type Result struct {
+	// Data is the output or the gradient, coded. The worker keeps it.
+	Data []byte
+	// Weight is that of a contribution.
+	Weight float64
+	// IsRefused says that some number was not finite.
+	IsRefused bool
+}
+
+// Next returns the trainer's next task, if there is one. The trainer may have several at once.
+// It has had the state after step state, and keeps each step's base until that step is discarded.
+func (w *Worker) Next(state uint64) (Task, bool) {
+	if len(w.chores) > 0 {
+		chore := w.chores[0]
+		w.chores = w.chores[1:]
+		return chore, true
+	}
+	underWay := 0
+	for i, s := range w.sheets {
+		// Later steps cannot fill the window for an earlier one, which goes first in everything.
+		underWay += s.underWay
+		if s.hasFailed || s.Base > state || s.cut != nil {
+			continue
+		}
+		if s.isDue() {
+			// A trainer that contributes once forgets the earlier steps with that.
+			if s.counting == 0 && !(w.config.Once && slices.ContainsFunc(w.sheets[:i], (*sheet).hasOpenSum)) {
+				return s.contribute(), true
+			}
+			continue
+		}
+		for i, c := range slices.Backward(s.ready) {
+			if c.position > 0 || c.phase == hasGradient || underWay < w.Window || !s.lacks(c) {
+				s.ready = slices.Delete(s.ready, i, i+1)
+				return s.begin(c), true
+			}
+		}
+	}
+	return Task{}, false
+}
+
+// Done takes the answer to a task. It returns the contribution, if the task has made one that the peer should now upload.
+func (w *Worker) Done(task Task, result Result) *step.Contribution {
+	s := w.sheet(task.Key, task.Seat)
+	switch {
+	case s == nil:
+	case result.IsRefused && task.Kind == Contribute:
+		s.fail(s.cut)
+	case result.IsRefused:
+		var cell step.Set
+		cell.Add(task.Cell)
+		s.fail(cell)
+	case task.Kind == Contribute:
+		c := step.Contribution{ID: step.ID{Worker: w.id, Serial: task.Serial}, Seat: task.Seat, Cells: s.cut, Weight: result.Weight}
+		s.contributions, s.cut, w.hasNews = append(s.contributions, c), nil, true
+		return &c
+	default:
+		s.finish(task, result.Data)
+	}
+	return nil
+}
+
+func (s *sheet) hasOpenSum() bool { return !s.hasFailed && (s.sum != nil || s.counting > 0) }
+
+// isDue reports whether the sum should be handed in.
+func (s *sheet) isDue() bool {
+	if s.sum == nil {
+		return false
+	}
+	isDone := s.Owes.CountWithout(s.counted, s.yielded) == 0
+	if s.worker.config.Once {
+		return isDone && (s.Complete || s.isClosed())
+	}
+	return isDone || (s.Hurry && len(s.contributions)+len(s.ready)+s.counting == 0)
+}
+
+func (s *sheet) contribute() Task {
+	w := s.worker
+	w.serial++
+	s.cut, s.sum = s.sum, nil
+	if w.config.Once {
+		w.closedThrough = max(w.closedThrough, s.Entry)
+		s.advanceAll()
+	}
+	return Task{Kind: Contribute, Key: s.Key, Seat: s.Seat.Number, Serial: w.serial}
+}
+
+// rank is the order in which all stages take microbatches. It is spread evenly over every run of numbers, so that a worker
+// feeds all its neighbours at once, each by its share.
+func rank(microbatch int) uint32 { return uint32(microbatch) * 0x9e3779b9 }
+
+func (s *sheet) enqueue(c *cell) {
+	i, isThere := slices.BinarySearchFunc(s.ready, c, func(a, b *cell) int {
+		return cmp.Or(cmp.Compare(rank(b.microbatch), rank(a.microbatch)), cmp.Compare(a.number, b.number))
+	})
+	if !isThere {
+		s.ready = slices.Insert(s.ready, i, c)
+	}
+}
+
+func (s *sheet) task(kind Kind, c *cell) Task {
+	return Task{Kind: kind, Key: s.Key, Seat: s.Seat.Number, Cell: c.number, Position: c.position, Microbatch: c.microbatch}
+}
+
+func (s *sheet) begin(c *cell) Task {
+	assert.That(!s.yielded.Has(c.number), "a yielded cell has no pass")
+	task := s.task(Forward, c)
+	task.Counts, task.Data = s.lacks(c), c.data
+	switch {
+	case c.phase == hasGradient:
+		task.Kind, c.phase = Backward, backwarding
+	case c.position == s.Positions()-1:
+		task.Kind, c.phase = Loss, backwarding
+	default:
+		c.phase = forwarding
+		s.keep(c, after, kept{})
+		if c.position == 0 {
+			s.underWay++
+		}
+	}
+	if task.Counts && task.Kind != Forward {
+		s.counting++
+	}
+	c.data, c.isBegun = nil, true
+	return task
+}
+
+func (s *sheet) endTrip(c *cell) {
+	if c.position == 0 {
+		s.underWay--
+	}
+}
+
+func (s *sheet) finish(task Task, data []byte) {
+	c := s.cells[task.Cell]
+	assert.That(c != nil && c.isWithTrainer(), "a task is answered once, and its cell is held until then")
+	if task.Kind == Forward {
+		output := c.input
+		if !s.worker.config.Deterministic {
+			s.draws++
+			output = Trace{s.Seat.Number, s.draws}
+		}
+		c.phase = forwarded
+		s.keep(c, after, kept{exists: true, trace: output, data: data})
+		s.advance(c)
+		return
+	}
+	if task.Kind == Backward {
+		s.endTrip(c)
+	}
+	if task.Counts {
+		s.counting--
+		s.counted.Add(c.number)
+		s.sum.Add(c.number)
+		s.worker.hasNews = s.worker.hasNews || s.Owes.CountWithout(s.counted) == 0
+	}
+	s.keep(c, before, kept{exists: c.position > 0, trace: c.input, data: data})
+	c.phase, c.input = idle, Trace{}
+	s.advance(c)
+}

@@ -1,0 +1,121 @@
+// Package worker is a stage worker's side of a training step. It follows the leader's orders, asks its neighbours for the
+// parcels that it needs, gives its trainer tasks, and reports. It does no I/O and reads no clock.
+//
+// Nothing is sent or computed but on demand. A cell needs a backward pass if the seat owes it, or if the holder before
+// has asked for its gradient. It needs a forward pass for that, or if the holder after has asked for its output.
+// A request is answered from a kept parcel if there is one, and else by those passes, which make requests in turn.
+//
+// So a repair is no special case. The new holder of a cell asks as the first one did. With kept parcels on both sides,
+// only its own stage computes. With none, the requests spread into a whole trip, whose other passes do not count.
+package worker
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+// Config is what a worker's trainer can do.
+type Config struct {
+	// Deterministic says that the stage's forward pass draws nothing at random, so another replica's output can stand for this one's.
+	Deterministic bool
+	// Once is for a trainer that contributes once in a step, and then forgets its weights. It waits until all stages are done.
+	Once bool
+	// KeptBytes bounds the parcels that are kept for repairs alone. Those of microbatches under way are always kept.
+	KeptBytes int
+}
+
+// A Worker is one incarnation of a peer, through all its steps. It is not safe for concurrent use.
+type Worker struct {
+	// Window is how many microbatches may be under way from this worker, if it is in the first stage. It may change at any time.
+	Window int
+
+	id      step.Worker
+	config  Config
+	version uint64
+	sheets  []*sheet // the oldest first
+	serial  uint64   // of the last contribution
+
+	// closedThrough is the last step, by its Key.Entry, for which the trainer runs no more passes.
+	closedThrough uint64
+	keptBytes     int
+	early         []Request // from neighbours that have had a later order
+	chores        []Task    // the trainer's, which need no answer
+	parcels       []Parcel
+	requests      []Request
+	hasNews       bool
+}
+
+// New returns a worker that has had no order.
+func New(id step.Worker, config Config) *Worker { return &Worker{id: id, config: config, Window: 1} }
+
+// Obey adopts an order, unless it has had a later one.
+func (w *Worker) Obey(order step.Order) {
+	if order.To != w.id || order.Version < w.version {
+		return
+	}
+	w.version = order.Version
+	old := w.sheets
+	w.sheets = nil
+	for _, a := range order.Steps {
+		i := slices.IndexFunc(old, func(s *sheet) bool { return s.Key == a.Key && s.Seat == a.Seat })
+		if i < 0 {
+			w.sheets = append(w.sheets, &sheet{worker: w, cells: map[int]*cell{}})
+		} else {
+			w.sheets, old = append(w.sheets, old[i]), slices.Delete(old, i, i+1)
+		}
+		w.sheets[len(w.sheets)-1].follow(a)
+	}
+	for _, s := range old {
+		w.keptBytes -= s.keptBytes
+		w.chores = append(w.chores, Task{Kind: Discard, Key: s.Key, Seat: s.Seat.Number})
+	}
+	early := w.early
+	w.early = nil
+	for _, request := range early {
+		w.Request(request)
+	}
+}
+
+func (w *Worker) sheet(key step.Key, seat int) *sheet {
+	i := slices.IndexFunc(w.sheets, func(s *sheet) bool { return s.Key == key && s.Seat.Number == seat && !s.hasFailed })
+	if i < 0 {
+		return nil
+	}
+	return w.sheets[i]
+}
+
+// Leave is a goodbye. The worker yields what it has not counted, and has its trainer contribute the rest at once.
+// Its peer should stay until its orders are empty, as neighbours may need the parcels that it keeps.
+func (w *Worker) Leave() {
+	w.closedThrough, w.hasNews = ^uint64(0), true
+	for _, s := range w.sheets {
+		s.advanceAll()
+	}
+}
+
+// Fail says that the trainer has frozen or ended, so that its sums and its tasks are lost. A later one serves new seats only.
+func (w *Worker) Fail() {
+	for _, s := range w.sheets {
+		s.fail(nil)
+	}
+}
+
+// Report is all that the leader needs to know. Send it when there is news, and every so often.
+func (w *Worker) Report() step.Report {
+	report := step.Report{From: w.id, Version: w.version}
+	for _, s := range w.sheets {
+		report.Steps = append(report.Steps, s.account())
+	}
+	return report
+}
+
+// News reports, once, whether the leader may be waiting for the next report.
+func (w *Worker) News() bool {
+	hasNews := w.hasNews
+	w.hasNews = false
+	return hasNews
+}
+
+// KeptBytes is how much of Config.KeptBytes is in use.
+func (w *Worker) KeptBytes() int { return w.keptBytes }

@@ -1,0 +1,41 @@
+package step
+
+import "slices"
+
+// A World is what the conductor knows beside the reports. The queue asks at each tick, and keeps no answer.
+type World interface {
+	// Plan says under which plan a step would be computed on a base, and whether it may open now.
+	Plan(step, base uint64) (plan uint64, ok bool)
+	// Roster lists, by stage, the workers that may have a part in a step. Whoever has a seat and is not listed is fenced,
+	// so a new leader must list those that it has yet to hear.
+	//
+	// Each stage's microbatches are dealt in runs, in this order. So workers become neighbours if they stand abreast.
+	Roster(key Key) [][]Candidate
+	// Round is the state of a stage's averaging.
+	Round(key Key, stage int) Round
+}
+
+// A Candidate is a worker that is present.
+type Candidate struct {
+	Worker
+	// Rate is the microbatches a second that its trainer and its link can carry. It is 0 for a worker that is to get none:
+	// one that rests, leaves, has no trainer, or will not have the step's base state.
+	Rate float64
+}
+
+// A Round is what a stage's commit.Round has come to. It reports, and decides nothing about the step.
+type Round struct {
+	// Delivered no longer need their senders.
+	Delivered []Contribution
+	// Dropped are lost or late, and Refused are those that the guard has left out.
+	Dropped, Refused []ID
+	// Averaged has the members of a result that enough disks hold, if there is one.
+	Averaged []ID
+	// Failure says why there can be no result.
+	Failure string
+}
+
+func (r Round) averages(members []Contribution) bool {
+	isLeftOut := func(member Contribution) bool { return !slices.Contains(r.Averaged, member.ID) }
+	return len(r.Averaged) == len(members) && !slices.ContainsFunc(members, isLeftOut)
+}
