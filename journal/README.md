@@ -249,6 +249,9 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 
 ## Five rules for the last losses and wrong answers
 
+- [A run's terms](540-a-runs-terms.md)
+- [The archive is a witness, and what no witness can do](541-the-archive-is-a-witness.md)
+- [Sign the bytes that are sent, and forge no heartbeat](542-bytes-that-are-signed.md)
 - [A stream resumes provably, or is refused](570-a-stream-resumes-provably.md)
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)

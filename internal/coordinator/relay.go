@@ -128,7 +128,7 @@ func (c *Coordinator) carry(s *session, f *forwarding) {
 		if err != nil {
 			return
 		}
-		if c.relay.hear(); order.Epoch != 0 {
+		if c.relay.hear(); order.Epoch != 0 || order.LastSteps != nil {
 			c.mu.Lock()
 			s.send(order)
 			c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -22,7 +24,8 @@ import (
 
 // An era begins from disks, which may all have been put back. So unless one conducts already, each coordinator calls the
 // roll in each era: it checks the peers' testimonies, and meanwhile decides and answers nothing. It takes evidence to
-// end that: the memory of every coordinator's machine, over half of each stage's voters, or the organiser's word.
+// end that: the memory of every coordinator's machine, over half of each stage's voters and in production every archive,
+// or the organiser's word.
 
 const (
 	// A peer that runs dials a closed port three times a second. The ledger may be too old to know of it.
@@ -42,6 +45,8 @@ type roll struct {
 	// One that memory does not prove may be an image, or have been left behind. It waits for over half of each stage's voters.
 	isUnproved bool
 	voters     [][]identity.ID
+	// In production, either waits for these too.
+	absentArchives []identity.ID
 	// The organiser's word stands in for those who do not come.
 	isVouchedFor bool
 	known        int
@@ -73,18 +78,28 @@ func (r *roll) addStage(planned []identity.ID, last *pb.Receipt) {
 	r.voters = append(r.voters, voters)
 }
 
-// lacksWitnesses reports whether no time ends the wait, but only more peers.
-func (r *roll) lacksWitnesses() bool {
+// lacksWitnesses reports whether no time ends the wait, but only more peers or archives.
+func (r *roll) lacksWitnesses() bool { return !r.isVouchedFor && (r.lacksPeers() || r.lacksArchives()) }
+
+func (r *roll) lacksPeers() bool {
 	lacksMost := func(voters []identity.ID) bool {
 		absent := len(slices.DeleteFunc(slices.Clone(voters), func(id identity.ID) bool { return !r.absent[id] }))
 		return absent > 0 && 2*absent >= len(voters)
 	}
-	return !r.isVouchedFor && len(r.absent) > 0 && (r.isCopy || r.isUnproved && slices.ContainsFunc(r.voters, lacksMost))
+	return len(r.absent) > 0 && (r.isCopy || r.isUnproved && slices.ContainsFunc(r.voters, lacksMost))
 }
+
+func (r *roll) lacksArchives() bool { return len(r.absentArchives) > 0 && (r.isCopy || r.isUnproved) }
 
 func (r *roll) hear(id identity.ID) {
 	r.begun = true
 	delete(r.absent, id)
+	r.excuse([]identity.ID{id})
+}
+
+// excuse stops the wait for some archives.
+func (r *roll) excuse(ids []identity.ID) {
+	r.absentArchives = slices.DeleteFunc(r.absentArchives, func(id identity.ID) bool { return slices.Contains(ids, id) })
 }
 
 // look lets time pass. It says whether steps may be decided, and whether those who are no peers may be answered. The
@@ -93,7 +108,7 @@ func (r *roll) look(passed time.Duration) (over, overdue bool) {
 	if r.open += passed; r.begun || r.isVouchedFor {
 		r.sinceFirst += passed
 	}
-	over = r.sinceFirst > longestRollCall && !r.lacksWitnesses() || len(r.absent) == 0 && r.sinceFirst > leastRollCall
+	over = r.sinceFirst > longestRollCall && !r.lacksWitnesses() || len(r.absent) == 0 && !r.lacksArchives() && r.sinceFirst > leastRollCall
 	return over, over || r.open > longestRollCall
 }
 
@@ -194,6 +209,13 @@ func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledge
 	}
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
 	r.roll.isCopy, r.roll.isVouchedFor, r.lastEpoch = c.ledger.IsCopy(), config.UpToDate, math.MaxUint64
+	latest, err := c.ledger.ControlsAtHand(ctx)
+	if err != nil {
+		return err
+	}
+	if controls.IsProduction(c.ledger.Settings(), latest) {
+		r.roll.absentArchives = slices.Clone(c.credence.record.Load().GetArchives())
+	}
 	if c.ledger.Voters() == 1 {
 		r.lastEpoch = lastEpoch
 	}
@@ -220,8 +242,12 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 	for r := &c.rollCall; !isClosed(r.over) && ctx.Err() == nil; {
 		time.Sleep(surveyEvery)
 		isUnproved := !c.isBorneOutByAll()
+		c.mu.Lock()
+		revoked := c.revoked
+		c.mu.Unlock()
 		r.mu.Lock()
 		r.roll.isUnproved = isUnproved
+		r.roll.excuse(revoked)
 		over, overdue := r.roll.look(surveyEvery)
 		absent := len(r.roll.absent)
 		r.hasEnded = over
@@ -265,13 +291,29 @@ func (r *rollCall) whyWaiting() string {
 	if !isClosed(r.overdue) || isClosed(r.over) || r.roll.isVouchedFor || (!r.roll.isCopy && !r.roll.lacksWitnesses()) {
 		return ""
 	}
-	what, whom := "A coordinator has been off for over a minute, or its machine has restarted", "over half of each stage's trainers among"
+	what := "A coordinator has been off for over a minute, or its machine has restarted"
 	if r.roll.isCopy {
-		what, whom = "The ledger's files are a copy, or were left behind by one", "all of"
+		what = "The ledger's files are a copy, or were left behind by one"
 	}
-	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s the peers of its last plan "+
-		"have called: %d of %d have not. Start them, or start the coordinator on the folder that it last ran on. If it is this one, start each coordinator once with "+
-		"--up-to-date. If a newer one is gone for good, start it once with --force, which gives up all that this lacks.", what, whom, len(r.roll.absent), r.roll.known)
+	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s. Start them, or start the coordinator on the folder that it last ran on. "+
+		"If it is this one, start each coordinator once with --up-to-date. If a newer one is gone for good, start it once with --force, which gives up all that this lacks.",
+		what, r.roll.describeAwaited())
+}
+
+// describeAwaited ends the sentence "Nothing is decided until".
+func (r *roll) describeAwaited() string {
+	var awaited []string
+	if r.lacksPeers() || !r.lacksArchives() {
+		whom := "over half of each stage's trainers among"
+		if r.isCopy {
+			whom = "all of"
+		}
+		awaited = append(awaited, fmt.Sprintf("%s the peers of its last plan have called: %d of %d have not", whom, len(r.absent), r.known))
+	}
+	for _, id := range r.absentArchives {
+		awaited = append(awaited, fmt.Sprintf("the archive %s has called (if it is gone for good, `swarmweave revoke %[1]s` once the coordinators answer)", identity.FormatID(id)))
+	}
+	return strings.Join(awaited, ", and until ")
 }
 
 // whyRefusing is whyWaiting, for a copy. One that is only stale answers the organiser, whose run may have ended long ago.

@@ -61,6 +61,31 @@ func TestWhenARollCallEnds(t *testing.T) {
 	want(surveyEvery, true, true)
 }
 
+func TestARollCallWaitsForEveryArchiveUnlessMemoryOrTheOrganiserSpeaks(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(*roll)
+		isOver bool
+	}{
+		"nothing":              {func(*roll) {}, false},
+		"a copy, with memory":  {func(r *roll) { r.isUnproved, r.isCopy = false, true }, false},
+		"another peer calls":   {func(r *roll) { r.hear(2) }, false},
+		"the archive calls":    {func(r *roll) { r.hear(9) }, true},
+		"it is revoked":        {func(r *roll) { r.excuse([]identity.ID{9}) }, true},
+		"memory":               {func(r *roll) { r.isUnproved = false }, true},
+		"the organiser's word": {func(r *roll) { r.isVouchedFor = true }, true},
+	} {
+		r := newRoll([]identity.ID{1})
+		r.isUnproved, r.absentArchives = true, []identity.ID{8, 9}
+		r.addStage([]identity.ID{1}, nil)
+		r.hear(1)
+		r.hear(8)
+		c.happen(&r)
+		if over, _ := r.look(time.Hour); over != c.isOver {
+			t.Errorf("%s: it is over: %v", name, over)
+		}
+	}
+}
+
 func TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm(t *testing.T) {
 	const deadline, hardEnd = 10 * time.Second, 20 * time.Second
 	for name, c := range map[string]struct {

@@ -45,8 +45,9 @@ type term struct {
 	doubtfulFrom uint64
 	testimony    *pb.Testimony
 	// deadline is the longest of any plan, as a stage may follow an earlier one.
-	deadline time.Duration
-	dawdling dawdling
+	deadline  time.Duration
+	dawdling  dawdling
+	witnesses witnesses
 }
 
 // An incomingReport is a report, and the stream on which it came.
@@ -101,8 +102,9 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
 		settings: config.Settings, missing: map[uint32]missing{}, dawdling: dawdling{},
 		barrier: barrier.New(config.Settings, config.LastReceipts), name: rand.Uint64(),
-		doubtfulFrom: c.credence.record.Load().GetDoubtfulFrom(),
+		doubtfulFrom: c.credence.record.Load().GetDoubtfulFrom(), witnesses: witnesses{told: map[uint64]*session{}},
 	}
+	c.noteSteps(&t.witnesses, config.LastReceipts)
 	for _, plan := range config.Plans {
 		c.notePlan(t, plan)
 	}
@@ -122,7 +124,11 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		case first := <-t.reports:
 			c.deliver(t, waiting(t.reports, first))
 		case first := <-t.stored:
-			c.drive(t, func(now time.Time) { t.conductor.Stored(now, slices.Concat(waiting(t.stored, first)...)...) })
+			c.drive(t, func(now time.Time) {
+				receipts := slices.Concat(waiting(t.stored, first)...)
+				c.noteSteps(&t.witnesses, receipts)
+				t.conductor.Stored(now, receipts...)
+			})
 			c.drive(t, t.conductor.Resume)
 		}
 		conducted()
@@ -187,6 +193,9 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 			if r := t.routes[s.id]; c.sessions[s] && (r.life != report.Life || r.number < report.Number) {
 				t.routes[s.id] = route{s, report.Life, report.Number, report.Testimonies}
 			}
+			if report.Archive != nil {
+				c.enlist(t, s.id)
+			}
 			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Report: report}
 		}
 		t.conductor.Hear(now, arrivals...)
@@ -204,6 +213,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 		return
 	}
 	event(c.clock())
+	t.witnesses.tell(t.routes)
 	out := t.conductor.Drain()
 	for _, dispatch := range out.Orders {
 		if r := t.routes[dispatch.To]; r.session != nil {

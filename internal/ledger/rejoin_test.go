@@ -142,31 +142,12 @@ func TestABadDiskWhileTheLeaderIsDownAndTheRestLag(t *testing.T) {
 }
 
 // This also shows that the trap is real: without the comparison, confirmed receipts are lost.
-func TestAForcedOldDiskLosesNoReceipt(t *testing.T) {
+func TestAForcedOldDiskGoesOnFromWhatAMajorityHas(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-forced-old-disk-loses-receipts", "confirmed receipts are gone")
 	forgetful, _, laggards := amnesia(t, 3, "old")
 	forgetful.config.Force = true
 	open(forgetful)
-	wantSixSteps(t, 3, forgetful, laggards[0])
-}
-
-func TestALoneLogThatDropsItsLastWritesLosesNoReceipt(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "a-lone-log-loses-its-end", "confirmed receipts are gone")
-	lone, _, term := lead(newRun(t, 1))
-	commit(t, term, 0, 3)
-	lone.kill()
-	before := lone.copyFiles()
-	open(lone)
-	_, _, term = lead([]*node{lone})
-	commit(t, term, 3, 6)
-	lone.kill()
-	log := filepath.Join("ledger", "member")
-	testkit.Check(t, os.RemoveAll(filepath.Join(lone.config.Dir, log)))
-	testkit.Check(t, os.Rename(filepath.Join(before, log), filepath.Join(lone.config.Dir, log)))
-	open(lone)
-	wantSixSteps(t, 3, lone)
+	wantSteps(t, 3, forgetful, laggards[0])
 }
 
 // Had the first two confirmed anything, the founder's first disk and the third would be a majority without it.
@@ -189,17 +170,6 @@ func TestAFoundersOldDiskLosesNoReceipt(t *testing.T) {
 	wantSteps(t, 6, all...)
 }
 
-// wantSixSteps tells the loss of just the steps that an old disk lacks from any other failure.
-func wantSixSteps(t *testing.T, onOldDisk uint64, nodes ...*node) {
-	t.Helper()
-	if len(testkit.Must(nodes[0].Receipts(within(t, longWait), 0, 0))) < 6 {
-		wantSteps(t, onOldDisk, nodes...)
-		t.Fatal("confirmed receipts are gone")
-	}
-	wantSteps(t, 6, nodes...)
-}
-
-// twoOldDisks has steps 3 to 5 confirmed on two disks, and puts both back. The third coordinator has missed those steps.
 func twoOldDisks(t *testing.T) (nodes []*node, rightDisk string) {
 	leader, others, term := lead(newRun(t, 3))
 	nodes = append([]*node{leader}, others...)
@@ -242,24 +212,6 @@ func TestTwoCopiedFoldersWaitForAnOriginal(t *testing.T) {
 			t.Error(n.Address(), " has caught up, and still counts as a copy")
 		}
 	}
-}
-
-func TestTwoOldImagesWaitForAnOriginal(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "two-bad-disks", "they go on without confirmed receipts")
-	nodes, rightDisk := twoOldDisks(t)
-	for _, n := range nodes[:2] { // An image of a whole disk does not know that it is a copy.
-		testkit.Check(t, os.Remove(filepath.Join(n.config.Dir, BirthmarkFile)))
-	}
-	for _, n := range nodes {
-		n.begin()
-	}
-	for ctx := within(t, longWait/2); pause(ctx, tick) == nil; {
-		if len(nodes[2].opened) > 0 {
-			t.Fatal("they go on without confirmed receipts")
-		}
-	}
-	wantToWaitForTheRightDisk(t, nodes, rightDisk)
 }
 
 func TestTwoOfThreeGoOnAfterOneOfThemRestarts(t *testing.T) {

@@ -1432,6 +1432,8 @@ type Order struct {
 	HistoryLost bool `protobuf:"varint,42,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	// Of the conductor's term, unless the peer has shown that it has it.
 	Testimony *Testimony `protobuf:"bytes,131,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// For an archive, in an order of no epoch: each stage's last step, as soon as that is stored.
+	LastSteps []*Testimony `protobuf:"bytes,540,rep,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	// In a heartbeat: a peer has proved that the ledger is old, and the run waits for its organiser.
 	LedgerIsOld bool `protobuf:"varint,132,opt,name=ledger_is_old,json=ledgerIsOld,proto3" json:"ledger_is_old,omitempty"`
 	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
@@ -1651,6 +1653,13 @@ func (x *Order) GetHistoryLost() bool {
 func (x *Order) GetTestimony() *Testimony {
 	if x != nil {
 		return x.Testimony
+	}
+	return nil
+}
+
+func (x *Order) GetLastSteps() []*Testimony {
+	if x != nil {
+		return x.LastSteps
 	}
 	return nil
 }
@@ -3467,7 +3476,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xce\t\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\x88\n" +
+	"\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -3497,7 +3507,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aseen_as\x18) \x01(\tR\x06seenAs\x12*\n" +
 	"\x05rings\x18\xe6\x01 \x03(\v2\x13.swarmweave.v1.RingR\x05rings\x12!\n" +
 	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x127\n" +
-	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x12#\n" +
+	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x128\n" +
+	"\n" +
+	"last_steps\x18\x9c\x04 \x03(\v2\x18.swarmweave.v1.TestimonyR\tlastSteps\x12#\n" +
 	"\rledger_is_old\x18\x84\x01 \x01(\bR\vledgerIsOld\x12#\n" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
@@ -3764,57 +3776,58 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	47, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
 	13, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
 	34, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	10, // 33: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	9,  // 34: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 35: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 36: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	48, // 37: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	30, // 38: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	31, // 39: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	49, // 40: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	16, // 41: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	20, // 42: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 43: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 44: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 45: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	50, // 46: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	50, // 47: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	19, // 48: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	51, // 49: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	52, // 50: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 51: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 52: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 53: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 54: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 55: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 56: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 57: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 58: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	53, // 59: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	54, // 60: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	55, // 61: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	56, // 62: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 63: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 64: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	57, // 65: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 66: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 67: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 68: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 69: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	58, // 70: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	59, // 71: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	60, // 72: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	61, // 73: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 74: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	41, // 75: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	62, // 76: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	63, // 77: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 78: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	68, // [68:79] is the sub-list for method output_type
-	57, // [57:68] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	34, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
+	10, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	9,  // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	18, // 37: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	48, // 38: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	30, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	31, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	49, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	16, // 42: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	20, // 43: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 44: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 45: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 46: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	50, // 47: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	50, // 48: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	19, // 49: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	51, // 50: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	52, // 51: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 52: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 53: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 54: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 55: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 56: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 57: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 58: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 59: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	53, // 60: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	54, // 61: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	55, // 62: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	56, // 63: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 64: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 65: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	57, // 66: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 67: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 68: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 69: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 70: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	58, // 71: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	59, // 72: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	60, // 73: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	61, // 74: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 75: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	41, // 76: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	62, // 77: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	63, // 78: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 79: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	69, // [69:80] is the sub-list for method output_type
+	58, // [58:69] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -2102,8 +2102,10 @@ type Credence struct {
 	// The newest plan at the last pardon. Later numbers are given out again, as are those of editions.
 	PardonedPlan uint64 `protobuf:"varint,4,opt,name=pardoned_plan,json=pardonedPlan,proto3" json:"pardoned_plan,omitempty"`
 	// In this era, the ledger is known to have all that the coordinators at these addresses ever told a peer.
-	Era           uint64   `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
-	BorneOutBy    []string `protobuf:"bytes,6,rep,name=borne_out_by,json=borneOutBy,proto3" json:"borne_out_by,omitempty"`
+	Era        uint64   `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	BorneOutBy []string `protobuf:"bytes,6,rep,name=borne_out_by,json=borneOutBy,proto3" json:"borne_out_by,omitempty"`
+	// Every archive that a conductor has heard. In production, a roll call waits for those that are not revoked.
+	Archives      []uint64 `protobuf:"fixed64,540,rep,packed,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2176,6 +2178,13 @@ func (x *Credence) GetEra() uint64 {
 func (x *Credence) GetBorneOutBy() []string {
 	if x != nil {
 		return x.BorneOutBy
+	}
+	return nil
+}
+
+func (x *Credence) GetArchives() []uint64 {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -2923,7 +2932,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Input\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xdf\x01\n" +
+	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xfc\x01\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
@@ -2931,7 +2940,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\rpardoned_plan\x18\x04 \x01(\x04R\fpardonedPlan\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x04R\x03era\x12 \n" +
 	"\fborne_out_by\x18\x06 \x03(\tR\n" +
-	"borneOutBy*A\n" +
+	"borneOutBy\x12\x1b\n" +
+	"\barchives\x18\x9c\x04 \x03(\x06R\barchives*A\n" +
 	"\x05Terms\x12\x11\n" +
 	"\rTERMS_EARLIER\x10\x00\x12\x0f\n" +
 	"\vTERMS_TRIAL\x10\x01\x12\x14\n" +

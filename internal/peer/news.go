@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 )
@@ -54,6 +55,7 @@ func (p *Peer) heedNews(ctx context.Context) {
 		case <-p.lines.Told:
 		}
 		news := p.lines.News()
+		p.keepLastSteps(news.LastSteps)
 		for _, id := range news.Revoked {
 			p.mesh.Bar(id)
 		}
@@ -80,5 +82,14 @@ func (p *Peer) heedNews(ctx context.Context) {
 			}
 		}
 		known = news
+	}
+}
+
+// keepLastSteps puts them on an archive's disk, so that it can show a ledger to be old.
+func (p *Peer) keepLastSteps(lastSteps []*pb.Testimony) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, step := range lastSteps {
+		p.dossier.note(step)
 	}
 }

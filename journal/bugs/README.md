@@ -19,10 +19,8 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
 - [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
-- [The organiser's word for an old disk loses receipts](a-forced-old-disk-loses-receipts.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
-- [A lone coordinator cannot tell that its log has lost its end](a-lone-log-loses-its-end.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
@@ -66,12 +64,12 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 Each has a proof that was checked a second time, a line among [the assumptions](../../docs/promises.md#what-all-of-them-assume), and a test that is expected to fail.
 
 - [A lone member with bad memory commits a wrong digest](lone-member-wrong-digest.md)
-- [A lone coordinator on an old disk decided committed steps again](lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](lone-replica-is-believed.md)
 - [A mishap within the tolerance passes for rounding](small-mishap-passes-for-rounding.md)
 - [A member that is away for long never gets its step's result](missed-commit-is-lost.md)
 - [A step can be committed to one disk](three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](two-bad-disks.md)
+- [The organiser's word for an old disk loses receipts](a-forced-old-disk-loses-receipts.md)
 
 ## Fixed: lost data
 
@@ -173,6 +171,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A step with leading zeros was read as octal](a-padded-step-is-read-as-octal.md)
 - [A replay through a rotten result cost the live state](a-replay-costs-the-live-state.md)
 - [`restore` asked nothing beside a live run, and made a run of three one of one](a-restore-stops-the-live-run.md)
+- [A lone coordinator cannot tell that its log has lost its end](a-lone-log-loses-its-end.md)
+- [A lone coordinator on an old disk decided committed steps again](lone-old-disk-carries-on.md)
 - [One step past a scheduler's end cost the steps before it](a-spent-schedule-costs-the-last-steps.md)
 - [The ledger forgot checkpoints while their archive was away](an-archives-absence-costs-its-checkpoints.md)
 - [A backup from just before an upgrade lost its weights](backup-before-an-upgrade-stalls.md)

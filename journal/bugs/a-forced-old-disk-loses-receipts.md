@@ -1,6 +1,6 @@
 # The organiser's word for an old disk loses receipts
 
-**Open.** LOSS
+**Assumed.** LOSS: only after a wrong word of the organiser. [The argument](../541-the-archive-is-a-witness.md#what-is-impossible) says why it cannot be refused.
 
 **Found by** a model reading [the project's records](force-holds-at-every-start.md) (K5, W34).
 
@@ -11,4 +11,4 @@
 **No fix is possible** for the rest. The two disks are just what they would be had those steps never been, and the word exists for that case: the third machine is gone for good. To refuse it here is to refuse it there.
 A peer keeps only its newest testimony, so peers can show the loss but not undo it. After `--up-to-date` they do: it listens for 10 s, and any witness stops the run. To wait for over half of them would leave only `--force` where they have left, which pardons even those that are there.
 
-**Test.** `TestAForcedOldDiskLosesNoReceipt` is expected to fail.
+**Test.** `TestAForcedOldDiskGoesOnFromWhatAMajorityHas` shows what the word gives up.

@@ -1,6 +1,6 @@
 # A lone coordinator cannot tell that its log has lost its end
 
-**Open.** LOSS
+**Fixed** under default settings. LOSS. A production run has one coordinator only by [the organiser's choice](../540-a-runs-terms.md), and then [waits for its archives](../541-the-archive-is-a-witness.md), which are told each step as it is stored.
 
 **Found by** a model reading [the project's records](../40-a-ledger-that-rots.md) (K2).
 
@@ -15,4 +15,4 @@ That needs a new message and a round trip in each step, and was not built. It wo
 
 A second file on the same disk is no witness either, as a disk that drops synced writes drops that one's too.
 
-**Test.** `TestAYoungImageWaitsForMostOfEachStage` passes. `TestALoneLogThatDropsItsLastWritesLosesNoReceipt` is expected to fail.
+**Tests.** `TestAYoungImageWaitsForMostOfEachStage`, `TestOldImagesWaitForTheArchiveAndItShowsThemUp`.

@@ -8,8 +8,8 @@
 
 **Cause.** Its defaults.
 
-**Fix.** It is refused while a coordinator that the backup names answers with the run's key, unless `--yes` is given. It keeps the backup's number of coordinators. See [the decision](../307-words-that-hold-once.md).
+**Fix.** It is [always refused without `--yes`](../540-a-runs-terms.md), but for `--trial`. At first it asked only while the run answered, which missed one that had moved or was cut off. It keeps the backup's number of coordinators.
 
-**Tests.** `TestARestoreIsRefusedOnlyWhileTheRunAnswers`, `TestARestoreKeepsTheNumberOfCoordinators`.
+**Tests.** `TestARestoreNeedsAWordThoughTheRunIsSilent`, `TestARestoreKeepsTheNumberOfCoordinators`.
 
-**Cost.** Up to 6 s for addresses that do not answer. A run that has moved to other addresses, or is cut off, is not seen.
+**Cost.** Up to 6 s for addresses that do not answer, as it still says whether the run does.

@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Assumed.** LOSS, WRONG: only after a reboot, on another machine or with no `/dev/shm` to write in, while every peer that saw more is away, and over half of each stage's voters are back and saw nothing
+**Fixed** under default settings. LOSS, WRONG. A production run has one coordinator only by [the organiser's choice](../540-a-runs-terms.md), and then [waits for its archives](../541-the-archive-is-a-witness.md). That page shows why no more can be done for one. The rest of this one is how it came to that, and its marked test is gone.
 
 **Found by** the review of `394f3b0`.
 

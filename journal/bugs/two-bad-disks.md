@@ -3,7 +3,7 @@
 **Assumed.** LOSS: only with two images of whole disks at once, which is beyond [what is assumed](../../docs/promises.md)
 
 **How it shows.** Steps are confirmed on two coordinators while the third is down. Both are put back from images. All three then go on without those steps, until a peer that saw one [stops the run](lone-old-disk-carries-on.md).
-`TestTwoOldImagesWaitForAnOriginal` is expected to fail.
+In production they [first wait for every archive](../541-the-archive-is-a-witness.md), which stops them if it saw the steps. [The argument](../541-the-archive-is-a-witness.md#what-is-impossible) says why no more can be done.
 
 **Found by** the authors of [the ledger](../06-the-ledger.md), by reading.
 
@@ -16,9 +16,9 @@ That proves only that the receipts go, and not that their steps must be decided 
 Without a reboot, the machine that led notices the loss with no witness. After one, a step is decided again only if over half of its stage's voters are back and saw nothing.
 
 **With no leader, [all three must be back](two-of-three-wait-after-a-restart.md).** Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
-together with the third. `TestAForcedOldDiskLosesNoReceipt` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.
+together with the third. `TestAForcedOldDiskGoesOnFromWhatAMajorityHas` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.
 
 ## A second check
 
 A model that wrote neither the code nor the proof has read both, after checkpoints came. It checked that a receipt on two disks of three is on none once both go back, and that the three are then as after a loss of power.
-**The proof holds**, given that three coordinators must survive the loss of one. To wait longer for witnesses would make a second outcome rarer, and bring no receipt back. It is now [an assumption](../../docs/promises.md#what-all-of-them-assume), and its test stays.
+**The proof holds**, given that three coordinators must survive the loss of one. To wait longer for witnesses would make a second outcome rarer, and bring no receipt back. It is now [an assumption](../../docs/promises.md#what-all-of-them-assume).

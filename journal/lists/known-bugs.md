@@ -4,11 +4,11 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 
 | | State | Journal | Marked test |
 | --- | --- | --- | --- |
-| K1 | partly fixed | [A lone coordinator on an old disk decided committed steps again](../bugs/lone-old-disk-carries-on.md) | `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` |
-| K2 | open | [A lone coordinator cannot tell that its log has lost its end](../bugs/a-lone-log-loses-its-end.md) | `TestALoneLogThatDropsItsLastWritesLosesNoReceipt` |
-| K3 | partly fixed | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestTwoOldImagesWaitForAnOriginal` |
+| K1 | fixed | [A lone coordinator on an old disk decided committed steps again](../bugs/lone-old-disk-carries-on.md) | `TestOldImagesWaitForTheArchiveAndItShowsThemUp` |
+| K2 | fixed | [A lone coordinator cannot tell that its log has lost its end](../bugs/a-lone-log-loses-its-end.md) | `TestOldImagesWaitForTheArchiveAndItShowsThemUp` |
+| K3 | assumed | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestOldImagesWaitForTheArchiveAndItShowsThemUp` |
 | K4 | fixed | [The first coordinator's old disk is believed while it is alone](../bugs/a-founders-old-disk-is-a-second-bad-one.md) |  |
-| K5 | partly fixed | [The organiser's word for an old disk loses receipts](../bugs/a-forced-old-disk-loses-receipts.md); [A `--force` that was left in a variable held at every start](../bugs/force-holds-at-every-start.md) | `TestAForcedOldDiskLosesNoReceipt` |
+| K5 | assumed | [The organiser's word for an old disk loses receipts](../bugs/a-forced-old-disk-loses-receipts.md); [A `--force` that was left in a variable held at every start](../bugs/force-holds-at-every-start.md) | `TestAForcedOldDiskGoesOnFromWhatAMajorityHas` |
 | K6 | partly fixed | [A step can be committed to one disk](../bugs/three-disks-can-be-one.md) | `TestNoStepCommitsToFewerThanThreeDisks` |
 | K7 | fixed | [A verdict that waited for the other stages committed on no disk, or with a revoked peer](../bugs/barrier-holds-a-stale-verdict.md) |  |
 | K8 | fixed | [Step 1 of a stage of two did not wait for an archive that the conductor had yet to advise](../bugs/pair-does-not-wait-for-a-new-conductors-archive.md) |  |

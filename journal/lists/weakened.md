@@ -21,7 +21,7 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | W31 | Restored: `a_follower_stops_a_faulty_member` no longer asks for the excuse. `is_believed` is still in the rules. |
 | W32 | Replaced by a rule: [nobody rests without an archive](../bugs/resting-peers-keep-no-copy.md). The old trial is not back. |
 | W33 | Replaced by `TestALoneMembersDisputedResultCommitsOnlyIfAnotherWitnessBearsItOut`. |
-| W34 | Replaced by `TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt`, and the marked `TestAForcedOldDiskLosesNoReceipt`. |
+| W34 | Replaced by `TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt`, and `TestAForcedOldDiskGoesOnFromWhatAMajorityHas`. |
 | W35 | Replaced: any cut fails, and so do stages with different microbatches, or under half. A trainer's false word on which it had would give another model than the reference's. |
 | W36 | Replaced: `--guard` turns it on in any training story, in the suite and in `scripts/sweep`. Other seeds still run without it. |
 | W37 | Restored: the audit and the lab fail on any cut. |

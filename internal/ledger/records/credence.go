@@ -22,9 +22,9 @@ func epochAfterLoss(known, clockMs uint64) uint64 { return max(known+epochLeap, 
 // may have gone on unnoticed before that, and nothing says since when.
 func pardoned(before *pb.Credence, epoch, plan uint64) *pb.Credence {
 	if before.GetLacks() != nil {
-		return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: 1}
+		return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: 1, Archives: before.Archives}
 	}
-	return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: cmp.Or(before.GetDoubtfulFrom(), epoch)}
+	return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: cmp.Or(before.GetDoubtfulFrom(), epoch), Archives: before.GetArchives()}
 }
 
 // CredenceAtHand returns what this coordinator's copy says of the ledger's own age.
@@ -42,7 +42,9 @@ func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony) error {
 		if lacks.Epoch < max(kept.GetPardonedBelow(), kept.GetLacks().GetEpoch()+1) {
 			return kept
 		}
-		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), PardonedPlan: kept.GetPardonedPlan(), DoubtfulFrom: kept.GetDoubtfulFrom(), Lacks: lacks}
+		changed := proto.CloneOf(cmp.Or(kept, &pb.Credence{}))
+		changed.Lacks, changed.Era, changed.BorneOutBy = lacks, 0, nil
+		return changed
 	})
 	return err
 }
@@ -57,6 +59,19 @@ func (b *Book) BearOut(ctx context.Context, era uint64, addresses ...string) err
 		changed.BorneOutBy = append(changed.BorneOutBy, addresses...)
 		slices.Sort(changed.BorneOutBy)
 		changed.BorneOutBy = slices.Compact(changed.BorneOutBy)
+		return changed
+	})
+	return err
+}
+
+// NoteArchive records that an archive witnesses the run's steps.
+func (b *Book) NoteArchive(ctx context.Context, id uint64) error {
+	_, err := update(ctx, b, credenceKey, func(kept *pb.Credence) *pb.Credence {
+		if slices.Contains(kept.GetArchives(), id) {
+			return kept
+		}
+		changed := proto.CloneOf(cmp.Or(kept, &pb.Credence{}))
+		changed.Archives = append(changed.Archives, id)
 		return changed
 	})
 	return err

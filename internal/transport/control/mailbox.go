@@ -78,12 +78,15 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 	if newer.Revoked == nil {
 		newer.Revoked = older.Revoked
 	}
+	if newer.LastSteps == nil {
+		newer.LastSteps = older.LastSteps
+	}
 	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
 	newer.SeenAs, newer.Controls = cmp.Or(newer.SeenAs, older.SeenAs), cmp.Or(newer.Controls, older.Controls)
 	newer.Rings = append(older.Rings[max(0, len(older.Rings)-mostRings):], newer.Rings...)
 	if newer.Epoch == 0 { // no conductor's, so it replaces only news
 		older.Coordinators, older.Revoked, older.SeenAs, older.Rings = newer.Coordinators, newer.Revoked, newer.SeenAs, newer.Rings
-		older.Controls = newer.Controls
+		older.Controls, older.LastSteps = newer.Controls, newer.LastSteps
 		return older
 	}
 	if older.Epoch == newer.Epoch {

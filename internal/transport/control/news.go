@@ -18,6 +18,8 @@ type News struct {
 	Revoked      []identity.ID
 	// Controls are as in an order, and nil until one has had them.
 	Controls *pb.Controls
+	// LastSteps are as in an order. Only an archive is told them.
+	LastSteps []*pb.Testimony
 	// Greetings counts the times that a line has been opened.
 	Greetings int
 	// Moves counts the times that a coordinator has seen the peer come back from another address.
@@ -63,6 +65,10 @@ func (l *Lines) note(line *line, order *pb.Order) {
 	// A coordinator may lag. But a restore takes the version back, and its coordinators then greet.
 	if told := order.Controls; told != nil && (order.SeenAs != "" || told.Version >= l.news.Controls.GetVersion()) && !proto.Equal(told, l.news.Controls) {
 		l.news.Controls = told
+		l.tell()
+	}
+	if len(order.LastSteps) > 0 {
+		l.news.LastSteps = order.LastSteps
 		l.tell()
 	}
 	if order.HistoryLost { // its epoch may have gone back with the ledger
