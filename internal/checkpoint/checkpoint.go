@@ -48,6 +48,12 @@ func BearsOut(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Basis,
 	return Same(file, footing.GetAudited()) || NeedsNoAudit(footing, file, basis) && unauditedStep <= footing.GetUnauditedStep()
 }
 
+// RestsOnOneMachine reports whether a production run must not export a state without the organiser's word. It takes the record's
+// entry, which may be nil. An audit is a second machine's computation, as no archive audits its own file.
+func RestsOnOneMachine(footing *pb.Footing, file *pb.Snapshot, named *pb.Checkpoint_File) bool {
+	return len(named.GetComputedBy()) < 2 && named.GetBasis() != pb.Checkpoint_BASIS_ACCEPTED && !Same(file, footing.GetAudited())
+}
+
 // LacksAudit reports whether an archive was to audit a step, and has not. It takes the newest that is borne out.
 func LacksAudit(footing *pb.Footing, step, borneOutStep uint64) bool {
 	return footing.GetPromised() && step > borneOutStep

@@ -171,13 +171,69 @@ func TestOneVolunteersStateIsRefusedOnceTheLedgerNoLongerNamesIt(t *testing.T) {
 }
 
 func TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint(t *testing.T) {
-	testkit.KnownBug(t, "an-upgraded-dispute-is-exported", "it takes step 32 for sound")
 	a := newArchive(t) // which has no footing
+	testkit.Check(t, os.Mkdir(a.Store.ScriptDir(0), 0o700))
 	a.checkpoint(16)
 	a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
 	testkit.Check(t, a.Store.Objections().Put(a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 48)))
 	model := testkit.Must(a.Store.Choose(archivestore.Choice{}))
 	if model.Close(); model.Step != 16 {
 		t.Errorf("it takes step %d for sound", model.Step)
+	}
+}
+
+func TestAnOlderReleasesScriptIsWaitedForThoughItHasNotedNoObjection(t *testing.T) {
+	a := newArchive(t)
+	testkit.Check(t, os.Mkdir(a.Store.ScriptDir(0), 0o700))
+	a.checkpoint(16)
+	theirs := a.checkpointBy(pb.Checkpoint_BASIS_SINGLE, 32)
+	for footing, isRefused := range map[*pb.Footing]bool{{}: true, {Promised: true, Audited: theirs}: false, {OnlyStored: true}: false} {
+		if testkit.Check(t, a.Store.SetFooting(0, footing)); (a.whyNot() != nil) != isRefused {
+			t.Errorf("with the footing {%v}, the refusal is %v", footing, a.whyNot())
+		}
+	}
+}
+
+// whyNot is what `export` says of the newest model.
+func (a *archive) whyNot() error {
+	model, verdict, err := exporter.Choose(a.Context(), a.Store, archivestore.Choice{}, a.Ledger)
+	defer model.Close()
+	if err != nil {
+		return err
+	}
+	return exporter.Refusal(model, verdict)
+}
+
+func TestAProductionRunExportsOnlyWhatTwoMachinesHaveComputed(t *testing.T) {
+	for name, c := range map[string]struct {
+		basis                pb.Checkpoint_Basis
+		computers            int
+		isAudited, isRefused bool
+	}{
+		"two members":                  {basis: pb.Checkpoint_BASIS_TWO_KEYS, computers: 2},
+		"an archive and a member":      {basis: pb.Checkpoint_BASIS_ARCHIVE, computers: 2},
+		"a member, audited":            {basis: pb.Checkpoint_BASIS_SINGLE, computers: 1, isAudited: true},
+		"the organiser's word":         {basis: pb.Checkpoint_BASIS_ACCEPTED, computers: 1},
+		"one machine, twice":           {basis: pb.Checkpoint_BASIS_SINGLE, computers: 1, isRefused: true},
+		"one machine, once":            {basis: pb.Checkpoint_BASIS_ONCE, computers: 1, isRefused: true},
+		"an archive alone, in a trial": {basis: pb.Checkpoint_BASIS_ARCHIVE, computers: 1, isRefused: true},
+	} {
+		a := newArchive(t)
+		a.computers = c.computers
+		if file := a.checkpointBy(c.basis, 16); c.isAudited {
+			testkit.Check(t, a.Store.SetFooting(0, &pb.Footing{Promised: true, Audited: file}))
+		}
+		testkit.Check(t, a.whyNot())
+		testkit.Check(t, a.Store.SetProduction(true))
+		for _, a.outage = range []error{nil, os.ErrDeadlineExceeded} {
+			if err := a.whyNot(); strings.Contains(fmt.Sprint(err), "a production run needs two") != c.isRefused {
+				t.Errorf("%s, with the outage %v: the refusal is %v", name, a.outage, err)
+			}
+		}
+		a.outage = nil
+		_, _ = a.Export(t.Context(), a.now, 16), a.Deliver(t.Context(), a.now)
+		if (len(a.published) == 0) != c.isRefused {
+			t.Errorf("%s: the schedule has published %v", name, a.published)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -34,6 +35,7 @@ type archive struct {
 	hasEnded   bool
 	disputes   []*pb.Checkpoints_Dispute
 	unnamed    []uint32
+	computers  int // of each checkpoint
 }
 
 func newArchive(t *testing.T) *archive {
@@ -80,7 +82,7 @@ func (a *archive) checkpointBy(basis pb.Checkpoint_Basis, step uint64) *pb.Snaps
 	file, _, err := a.Store.Snapshots().Save(input, int64(len(data)), &pb.Mark{Step: step}, nil, func() error { return nil })
 	testkit.Check(a.T, err)
 	file.Close()
-	named := []*pb.Checkpoint_File{{Digest: file.Snapshot.Digest, Basis: basis}}
+	named := []*pb.Checkpoint_File{{Digest: file.Snapshot.Digest, Basis: basis, ComputedBy: slices.Repeat([]*pb.Checkpoint_Computer{{}}, a.computers)}}
 	testkit.Check(a.T, a.Store.Checkpoints().Put(&pb.Checkpoint{Step: step, Settled: true, Files: named}))
 	return file.Snapshot
 }

@@ -234,7 +234,7 @@ func LastTrained(last *pb.Receipt) uint64 {
 // ToExportTheLastStep says what to do when no checkpoint has an ended run's last step.
 const ToExportTheLastStep = "See that the archive runs, and export once `status` names that step. If it never does, start the archive with the script, " +
 	"or the last volunteers' trainers in their old folders with nothing left to train, or two new trainers for each stage. " +
-	"If one volunteer is left of several, it is believed once you `swarmweave revoke` the others"
+	"A production run needs two of these machines. In a trial, one volunteer that is left of several is believed once you `swarmweave revoke` the others"
 
 // ExportWarnings says how a model of some step differs from all that was trained, given each stage's last receipt.
 func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -117,6 +118,13 @@ func (r *Record) IsLive(now time.Time) bool {
 	return !r.isBlind(now) && slices.ContainsFunc(r.glance.GetArchive().GetStages(), (*pb.ArchiveGlance_Stage).GetLive)
 }
 
+// lacksSecond reports whether a production run's newest checkpoint of a stage is one machine's, and no archive's script has borne it out.
+func (r *Record) lacksSecond(g *pb.ArchiveGlance_Stage) bool {
+	isLone := g.Basis == pb.Checkpoint_BASIS_SINGLE || g.Basis == pb.Checkpoint_BASIS_ONCE
+	exportsIt := func(a *pb.ArchiveGlance_Archive) bool { return a.GetExportStep() >= g.NewestStep }
+	return isLone && controls.IsProduction(r.settings, r.lastPlan.GetControls()) && !slices.ContainsFunc(r.glance.Archive.Archives, exportsIt)
+}
+
 // checkpointStrains names the stages whose checkpoints do not get made, and who is in the way.
 func (r *Record) checkpointStrains() (strains []string) {
 	const mostStrains, overdueIntervals, newsSteps = 3, 4, 1000
@@ -130,6 +138,9 @@ func (r *Record) checkpointStrains() (strains []string) {
 			strains = append(strains, fmt.Sprintf("Stage %d has no checkpoint since step %d, as the computations of %s have differed (%s). They replay, and others are tried. "+
 				"If that recurs, one has a faulty loop or faulty hardware: add a volunteer or run the script in the archive, or revoke the one at fault.",
 				index, g.NewestStep, Printable(strings.Join(g.Disagreeing, " and ")), Printable(g.Difference)))
+		case r.lacksSecond(g):
+			strains = append(strains, fmt.Sprintf("Only one machine has computed stage %d's checkpoint of step %d, so this production run exports nothing after step %d, and begins no edition. "+
+				"Add a volunteer, or run the script in the archive beside one.", index, g.NewestStep, g.SettledStep))
 		case isOverdue && len(g.Failing) > 0:
 			strains = append(strains, fmt.Sprintf("Stage %d has no checkpoint since step %d, as %s did not give one in time, so results pile up on the disks. "+
 				"Add a volunteer or run the script in the archive, or consider `swarmweave revoke`.", index, g.NewestStep, Printable(strings.Join(g.Failing, " and "))))

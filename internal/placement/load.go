@@ -10,6 +10,8 @@ const (
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
 	brokenFlaw = 1 << 10
+	// A stage that needs a second peer gets it before any other is made safer.
+	loneFlaw = unsafeFlaw << 4
 	// One that has workers, and lacks only an owner that it can use, is a move closer to working.
 	ownerlessFlaw = brokenFlaw * 3 / 4
 )
@@ -76,6 +78,7 @@ func (m *model) tally(position int, peers []int) load {
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
 	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(m.idled != nil && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
+	l.flaws += loneFlaw * count(m.work.NeedsPairs && l.servers < 2)
 	l.flaws += ownerlessFlaw * count(l.servers > 0 && m.allOwners > 0 && ownersOffWork == m.allOwners)
 	return l
 }

@@ -95,6 +95,8 @@ type Work struct {
 	ComputeS           float64 // one microbatch on one stage, forward and backward, at compute 1
 	// NobodyRests says that the workers' disks are all that keeps the states, as a resting peer has no copy.
 	NobodyRests bool
+	// NeedsPairs says that a stage of one cannot work for long.
+	NeedsPairs bool
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
 	MovesAreFree bool
 }

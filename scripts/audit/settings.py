@@ -29,6 +29,7 @@ class Settings:
     names_history: bool = False
     bounded: bool = False
     archive: bool = False
+    production: bool = False  # or else it is a trial, in which one machine may go on alone
     recipe: bool = False  # its trainers give one, and each makes other first weights
     editions: str = ""  # they start another script when the run's changes: their "own", or the "published" one
     streams: bool = False  # they stream their saves, and break some off
@@ -56,4 +57,5 @@ class Settings:
             flags |= {"microbatches": self.microbatches, "activation-bytes": ACTIVATION_BYTES}
         if self.bounded:
             flags |= {"max-weight": MAX_WEIGHT, "max-norm": MAX_NORM}
+        flags["production" if self.production else "trial"] = "true"
         return [f"--{name}={value}" for name, value in flags.items()]

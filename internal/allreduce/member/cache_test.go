@@ -7,7 +7,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -96,13 +95,6 @@ func laterDeaths(steps uint64) func(*member.Member) {
 		for i := range steps {
 			m.Decide(&pb.Receipt{Step: 2 + i, Members: []*pb.Receipt_Member{{Id: 100 + i, Unconfirmed: true}}})
 		}
-	}
-}
-
-func TestAResultIsKeptHoweverLongItsMemberIsAway(t *testing.T) {
-	testkit.KnownBug(t, "missed-commit-is-lost", "can never get its bytes")
-	if !isKeptUntil(t, 1100, 1<<30, laterDeaths(8)) {
-		t.Error("a member that comes back after 1,100 steps and eight more deaths can never get its bytes")
 	}
 }
 

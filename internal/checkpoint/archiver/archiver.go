@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -51,6 +52,8 @@ type Archive struct {
 	records   []*pb.Checkpoint
 	inherited map[*shelf.Item]bool
 	spare     map[*shelf.Item]bool
+
+	isProduction bool
 }
 
 // A Stage is the archive's copy of one. Its host ticks the replica, and does the chores, as a volunteer's does.
@@ -117,6 +120,7 @@ func (a *Archive) Heed(all []*pb.ArchiveAdvice, disk Disk) {
 			return // it has been overtaken
 		}
 	}
+	a.isProduction = len(all) > 0 && controls.IsProduction(all[0].Settings, nil)
 	for index, advice := range all {
 		s := a.stages[index]
 		s.advice, s.isBare = advice, s.isBare || advice.MakesFirst

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -33,7 +34,13 @@ func (s *Stage) isObjected(step uint64) bool {
 func (a *Archive) isInDoubt(m *model) bool {
 	return slices.ContainsFunc(m.files, func(item *shelf.Item) bool {
 		s := a.stages[item.Stage]
-		return s.isObjected(m.step) || s.Replica.LacksAudit(m.step)
+		return s.isObjected(m.step) || s.Replica.LacksAudit(m.step) || a.lacksSecond(item)
+	})
+}
+
+func (a *Archive) lacksSecond(item *shelf.Item) bool {
+	return a.isProduction && !slices.ContainsFunc(a.records, func(record *pb.Checkpoint) bool {
+		return !checkpoint.RestsOnOneMachine(a.stages[item.Stage].Replica.Footing(), item.Snapshot, checkpoint.FileOf(record, item.Snapshot))
 	})
 }
 

@@ -200,17 +200,3 @@ func TestALoneMembersCheckpointIsWithdrawnOnceANewcomerDiffers(t *testing.T) {
 		}
 	}
 }
-
-func TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered(t *testing.T) {
-	testkit.KnownBug(t, "a-disputes-survivor-is-exported", "its file is written")
-	s := newSwarm(t, 2)
-	s.peers[0].wrong, s.peers[1].idle = true, true
-	s.train(3)
-	s.pass(time.Minute)
-	s.expect()
-	s.peers[0].CannotReplay, s.peers[1].dead = true, true
-	s.takeOver()
-	if s.pass(5 * time.Minute); len(s.written) > 0 {
-		t.Error("its file is written")
-	}
-}

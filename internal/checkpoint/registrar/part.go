@@ -190,7 +190,7 @@ func (s *stage) heedLateVerdict(now time.Time) {
 // isAgreed notes the file if the team has done all that its basis asks.
 func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
-	if theirs == nil || own == nil || !s.isCandidate(author, s.step) || s.isDisputed(s.step) {
+	if theirs == nil || own == nil || !s.isCandidate(author, s.step) || s.isDisputed(s.step) || s.isUnseconded() {
 		return false
 	}
 	if author.Archive && len(s.shownBy(s.step)) == 0 && s.awaitsSaves(now, onceAfter) { // a member may yet oppose it
@@ -239,6 +239,9 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 		return false
 	}
 	if s.isDisputed(s.step) && (theirs != nil || !author.Archive) {
+		return false
+	}
+	if s.isUnseconded() && !s.isDisputed(s.step) {
 		return false
 	}
 	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {

@@ -70,10 +70,10 @@ func (s *stage) mayHaveState() bool {
 	return s.first != nil || s.last.GetStateful() || s.last.GetSketched() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
 }
 
-// awaitsCheckpoint is content with one computation, which is never settled, only if some stage can have no second.
+// awaitsCheckpoint is content with one computation, which is never settled, only in a trial, and if some stage can have no second.
 func (l *line) awaitsCheckpoint() bool {
 	grade := l.recorded(l.changedAt())
-	return grade != sound && (grade != once || !slices.ContainsFunc(l.members, (*stage).staysOnce))
+	return grade != sound && (grade != once || l.view.IsProduction || !slices.ContainsFunc(l.members, (*stage).staysOnce))
 }
 
 func (s *stage) staysOnce() bool {
@@ -150,7 +150,7 @@ func (l *line) write() {
 		}
 	}
 	weakest := gradeOf(Weakest(record))
-	record.Settled = weakest == sound || (weakest == single && l.hasLongBeenAlone(record))
+	record.Settled = weakest == sound || (weakest == single && !l.view.IsProduction && l.hasLongBeenAlone(record))
 	l.store(record)
 }
 
@@ -160,26 +160,44 @@ func (l *line) store(record *pb.Checkpoint) {
 
 // hasLongBeenAlone reports whether the keys that a record rests on have each been alone for many steps, and none is disputed.
 func (l *line) hasLongBeenAlone(record *pb.Checkpoint) bool {
-	var resultBytes uint64
-	for _, s := range l.members {
-		if resultBytes = max(resultBytes, s.resultBytes()); len(s.parties) > 1 {
-			return false
-		}
-	}
-	hasLasted := func(steps uint64, holds func(*pb.Checkpoint) bool) bool {
-		from := l.step
-		for i := len(l.present) - 1; i >= 0 && holds(l.present[i]); i-- {
-			from = l.present[i].Step
-		}
-		return l.rollbacks().Results(from, l.step) >= min(steps, max(mostUnsettledBytes/resultBytes, 2*l.interval()))
+	if slices.ContainsFunc(l.members, func(s *stage) bool { return len(s.parties) > 1 }) {
+		return false
 	}
 	isOfSameKeys := func(earlier *pb.Checkpoint) bool {
 		return slices.EqualFunc(record.Files, earlier.Files, func(f, was *pb.Checkpoint_File) bool {
 			return authorAlone(f) == 0 || authorAlone(f) == authorAlone(was)
 		})
 	}
-	return hasLasted(l.config.SettleAfter, isOfSameKeys) || hasLasted(mostTurns*l.config.SettleAfter, func(earlier *pb.Checkpoint) bool { return !earlier.Settled })
+	return l.hasLasted(l.step, l.config.SettleAfter, isOfSameKeys) || l.hasPiledUp(l.step)
 }
+
+// hasLasted reports whether something holds of all records over so many steps before one, or over as many results as may wait.
+func (l *line) hasLasted(upTo, steps uint64, holds func(*pb.Checkpoint) bool) bool {
+	var resultBytes uint64
+	for _, s := range l.members {
+		resultBytes = max(resultBytes, s.resultBytes())
+	}
+	from := upTo
+	for i := len(l.present) - 1; i >= 0 && holds(l.present[i]); i-- {
+		from = l.present[i].Step
+	}
+	return l.rollbacks().Results(from, upTo) >= min(steps, max(mostUnsettledBytes/resultBytes, 2*l.interval()))
+}
+
+// hasPiledUp reports whether no more results may wait for a settled checkpoint. A trial then settles one, and a production run waits.
+func (l *line) hasPiledUp(upTo uint64) bool {
+	return l.hasLasted(upTo, mostTurns*l.config.SettleAfter, func(earlier *pb.Checkpoint) bool { return !earlier.Settled })
+}
+
+// AwaitsSecond reports whether the run is to wait until a second machine has computed a stage's state.
+func (r *Registrar) AwaitsSecond(stage int) bool {
+	s := r.stages[stage]
+	newest := s.newest()
+	return r.view.IsProduction && newest != nil && authorAlone(s.fileIn(newest)) != 0 && s.hasPiledUp(newest.Step)
+}
+
+// SettledStep is that of a stage's newest checkpoint that anybody may load.
+func (r *Registrar) SettledStep(stage int) uint64 { return lastSettled(r.stages[stage].present) }
 
 // authorAlone is the one key on which a file rests, or 0.
 func authorAlone(file *pb.Checkpoint_File) uint64 {
@@ -205,10 +223,11 @@ func (l *line) accept() {
 	}
 }
 
-// settleBoundary takes the organiser's call for an edition as the word for what a lone member has computed twice.
+// settleBoundary takes, in a trial, the organiser's call for an edition as the word for what a lone member has computed twice.
 // Steps would settle that, and a halted run makes none. Its basis stays, so archives still audit it.
 func (l *line) settleBoundary() {
-	if l.view.AtBoundary && !l.view.Incomplete && l.writing == nil && l.recorded(l.changedAt()) == single && !l.wantsLast() && !slices.ContainsFunc(l.members, (*stage).isContested) {
+	mayTake := l.view.AtBoundary && !l.view.Incomplete && !l.view.IsProduction
+	if mayTake && l.writing == nil && l.recorded(l.changedAt()) == single && !l.wantsLast() && !slices.ContainsFunc(l.members, (*stage).isContested) {
 		record := proto.CloneOf(l.newest())
 		record.Settled = true
 		l.store(record)

@@ -68,6 +68,8 @@ type View struct {
 	Controls *pb.Controls
 	// AtBoundary says that the run stands still for an edition that is coming.
 	AtBoundary bool
+	// IsProduction says that no checkpoint is settled on one machine's word, be that an archive.
+	IsProduction bool
 	// ResultBytes is by stage.
 	ResultBytes []uint64
 	// Incomplete means that some who may hold states have yet to be heard, or to read their disks.

@@ -12,7 +12,11 @@ func (s *stage) neededBytes() uint64 {
 	const otherVectors, states = 16, 7
 	results := 2 * s.interval()
 	if newest := s.newest(); newest != nil && !newest.Settled {
-		results += min(s.config.SettleAfter, max(mostUnsettledBytes/s.resultBytes(), results))
+		unsettled := s.config.SettleAfter
+		if s.view.IsProduction {
+			unsettled *= mostTurns
+		}
+		results += min(unsettled, max(mostUnsettledBytes/s.resultBytes(), results))
 	}
 	return (results+otherVectors)*s.resultBytes() + states*s.stateBytes()
 }

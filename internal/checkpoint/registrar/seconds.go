@@ -12,10 +12,15 @@ import (
 // and one of them must second it. One key alone cannot oppose the archive, or any forger could keep its files out.
 const seconders = 2
 
+// wantsSeconders is false in a production run, where a member is in the archive's team.
+func (s *stage) wantsSeconders() bool {
+	return s.basis == pb.Checkpoint_BASIS_ARCHIVE && !s.view.IsProduction
+}
+
 // askSeconders names the members that are to compare an archive's file. It names none if one has those very bytes, or too few have a save.
 func (s *stage) askSeconders(archive *Peer) {
 	theirs, asked := s.saveOf(archive, s.step).GetSnapshot(), s.seconders
-	if s.seconders = nil; s.basis != pb.Checkpoint_BASIS_ARCHIVE || theirs == nil || s.hasTwin(theirs) {
+	if s.seconders = nil; !s.wantsSeconders() || theirs == nil || s.hasTwin(theirs) {
 		return
 	}
 	able := those(s.peers, func(p *Peer) bool {
@@ -49,5 +54,5 @@ func (s *stage) awaitsSecond(now time.Time, file *pb.Snapshot) bool {
 	if s.seconders != nil {
 		return s.opinions(true) == nil
 	}
-	return s.basis == pb.Checkpoint_BASIS_ARCHIVE && !s.hasTwin(file) && s.awaitsSaves(now, onceAfter)
+	return s.wantsSeconders() && !s.hasTwin(file) && s.awaitsSaves(now, onceAfter)
 }

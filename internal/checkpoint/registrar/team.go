@@ -114,7 +114,7 @@ func differ(a, b *pb.Sketch) bool {
 // teams lists those that could make the stage's file of a step, and would better what the ledger has. The best is first.
 func (s *stage) teams(step uint64) (teams []team) {
 	isDisputed := s.isDisputed(step) // then only an archive is asked, and only for the save that may end it
-	var members []*Peer
+	var members, archives []*Peer
 	var lastResort []team // an archive that has passed a lost result
 	for _, p := range those(s.peers, func(p *Peer) bool {
 		return s.isCandidate(p, step) && (!isDisputed || p.Archive && s.saveOf(p, step) == nil)
@@ -125,10 +125,13 @@ func (s *stage) teams(step uint64) (teams []team) {
 		case s.isMigrating() && s.saveOf(p, step).GetInherited():
 			teams = append(teams, team{p.id(), p.id(), pb.Checkpoint_BASIS_MIGRATED})
 		case s.canReplay(p, step):
-			teams = append(teams, team{p.id(), p.id(), pb.Checkpoint_BASIS_ARCHIVE})
+			archives = append(archives, p)
 		default:
 			lastResort = append(lastResort, team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE})
 		}
+	}
+	for _, archive := range archives {
+		teams = append(teams, s.around(archive, members, step))
 	}
 	if moved := s.movedWith(step); len(members) == 1 && moved != nil {
 		teams = append(teams, team{moved.id(), members[0].id(), pb.Checkpoint_BASIS_TWO_KEYS})
@@ -174,12 +177,33 @@ func (s *stage) alone(p *Peer, step uint64) team {
 	return team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE}
 }
 
+// around is an archive's team. In a production run its own second computation is one machine's word, so a member's takes that place.
+func (s *stage) around(archive *Peer, members []*Peer, step uint64) team {
+	switch {
+	case !s.view.IsProduction || s.isDisputed(step):
+		return team{archive.id(), archive.id(), pb.Checkpoint_BASIS_ARCHIVE}
+	case len(members) == 0:
+		return s.alone(archive, step)
+	}
+	s.rankFittest(members, step)
+	return team{archive.id(), members[0].id(), pb.Checkpoint_BASIS_ARCHIVE}
+}
+
+// isUnseconded reports whether a production run's archive was drawn alone, and only for the save that may end a dispute.
+func (s *stage) isUnseconded() bool {
+	return s.view.IsProduction && s.author == s.checker && s.basis == pb.Checkpoint_BASIS_ARCHIVE
+}
+
+func (s *stage) rankFittest(members []*Peer, step uint64) {
+	rank(members, func(p *Peer) []int {
+		return []int{s.faults[p.id()].weight(), unless(s.saveOf(p, step) != nil), unless(!p.Full), unless(!s.isSpared(p.id())), int(s.slowness(p)), s.lot(s.id, p)}
+	})
+}
+
 // pair draws two keys among the fittest. Only one that had weight in the step has its running statistics.
 func (s *stage) pair(members []*Peer, step uint64) team {
 	faults := func(p *Peer) int { return s.faults[p.id()].weight() }
-	rank(members, func(p *Peer) []int {
-		return []int{faults(p), unless(s.saveOf(p, step) != nil), unless(!p.Full), unless(!s.isSpared(p.id())), int(s.slowness(p)), s.lot(s.id, p)}
-	})
+	s.rankFittest(members, step)
 	weighs := weighty(s.receipts[step])
 	author := slices.MinFunc(members, func(a, b *Peer) int { return cmp.Or(faults(a)-faults(b), first(weighs[a.id()], weighs[b.id()])) })
 	checker := members[slices.IndexFunc(members, func(p *Peer) bool { return p != author })]

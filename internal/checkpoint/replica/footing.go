@@ -112,6 +112,9 @@ func (r *Replica) trust(file *shelf.Item) {
 	})
 }
 
+// Footing may be nil.
+func (r *Replica) Footing() *pb.Footing { return r.footing.Footing }
+
 // AuditedStep is that of the last checkpoint of others which the archive has found true, with a state that rested on no volunteer.
 func (r *Replica) AuditedStep() uint64 { return r.footing.GetAuditedStep() }
 

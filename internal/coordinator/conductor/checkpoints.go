@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -86,6 +87,7 @@ const unheardAfter = registrar.UnheardAfter
 
 func (c *Conductor) view(now time.Time) registrar.View {
 	view := registrar.View{Controls: c.controls, AtBoundary: c.isAtBoundary(), Incomplete: now.Sub(c.bornAt) < keepers.SilentAfter}
+	view.IsProduction = controls.IsProduction(c.settings, c.controls)
 	for _, s := range c.stages {
 		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
 	}

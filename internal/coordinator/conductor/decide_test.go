@@ -171,14 +171,6 @@ func TestTrainersThatAreSlowToHandInAfterTheirMicrobatchesHaveTheWholeDeadline(t
 	}
 }
 
-func TestALoneMembersWrongDigestIsNotCommitted(t *testing.T) {
-	testkit.KnownBug(t, "lone-member-wrong-digest", "commits a garbled digest")
-	s := newScript(t, fastLink)
-	if s.play(scriptedHardEnd, s.disputing(0, func(p *pb.Progress) { p.Digest[0]++ })); s.outcome.GetDigest() != nil {
-		t.Error("the step commits a garbled digest")
-	}
-}
-
 func TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost(t *testing.T) {
 	testkit.KnownBug(t, "sound-peers-are-dropped", "the sound member is dropped: its upload did not finish")
 	const sound = 3

@@ -8,7 +8,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
-	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -25,21 +24,6 @@ func (s *stage) deposit(now time.Time, commitment *pb.Receipt) string {
 
 func (s *stage) archived() keepers.Stage {
 	return keepers.Stage{Index: s.index, Last: s.last, HasStart: s.registrar.HasStart(s.index) || s.makesFirst()}
-}
-
-// awaitArchive keeps a round from beginning that would only abort for want of the archive, so that its data is not skipped.
-func (s *stage) awaitArchive(now time.Time) {
-	was := s.awaits
-	mayKeep := func(seat *seat) bool { return seat.disk(now) != warrant.NoDisk }
-	if s.awaits = ""; !s.started() && s.count((*seat).Known) == 0 && s.count(mayKeep) < commit.Copies {
-		s.awaits = s.archives.Unready(now, s.archived())
-	}
-	if was == "" && s.awaits != "" {
-		s.log.Info("waiting for the archive", "stage", s.index, "step", s.step, "why", s.awaits)
-	}
-	if was != "" {
-		s.awaitedAt = now
-	}
 }
 
 // offer is the deposit of the open step, or nil.

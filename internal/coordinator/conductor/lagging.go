@@ -21,7 +21,7 @@ const longestComputing = 5 * time.Minute
 func (s *stage) skip(now time.Time) bool {
 	first := s.plans.Newest().FirstStepIn(s.index)
 	s.skipsTo = min(s.skipsTo, first)
-	return s.plan != nil && s.step < first && (s.skipToPlan(now) || s.skipToSafety(now))
+	return s.plan != nil && s.step < first && (s.skipToPlan(now) || s.skipToSafety(now) || s.skipToHelp(now))
 }
 
 // skipToPlan aborts a step that nobody is left to begin, if a coming plan has somebody who waits to take the stage over.

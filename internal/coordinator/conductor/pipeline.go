@@ -85,7 +85,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 		}
 		stages[i] = s.describeCrew(now, p, plan)
 	}
-	pauses := p.lacksACrew() || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.pausesFor(now) != nil })
+	pauses := p.lacksACrew() || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.pausesFor(now) != nil || s.holdsMicrobatches(step) })
 	news = d.Tick(now, stages, !pauses && !controls.Halts(plan) && !c.plans.MayChange(0, step))
 	for _, crew := range p.crews {
 		news = append(news, crew.ClearShowings()...)

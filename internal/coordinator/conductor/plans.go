@@ -67,7 +67,7 @@ func (c *Conductor) withoutMoves(placed placement.Plan) placement.Plan {
 }
 
 func (s *stage) front() plans.Front {
-	return plans.Front{Stage: s.index, Step: s.step, Unbegun: s.firstUnbegun(), Plan: s.plan}
+	return plans.Front{Stage: s.index, Step: s.step, Unbegun: s.firstUnbegun(), Plan: s.plan, IsStuck: s.awaits != "" && !s.isPipelined()}
 }
 
 // awaitsPlan reports whether the plan that is being stored may change the seats of the open step.

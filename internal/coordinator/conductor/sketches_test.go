@@ -8,7 +8,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func wasRefused(receipt *pb.Receipt, id uint64) bool {
@@ -72,39 +71,6 @@ func TestTheFirstTwoToFindANewLeaderAreNotTiedWhileAThirdIsOnItsWay(t *testing.T
 	s.peers[2].dead = false
 	if s.play(2*scriptedDeadline, s.holding); !s.hasMember(0) || !s.hasMember(2) {
 		t.Errorf("the outcome is %v", s.outcome)
-	}
-}
-
-// aloneOfThree plays a step in which two replicas of three are away.
-func aloneOfThree(t *testing.T) *pb.Receipt {
-	s := newScript(t, fastLink, fastLink, fastLink)
-	s.peers[0].sketch, s.peers[1].dead, s.peers[2].dead = sketchOf(1), true, true
-	if s.play(2*scriptedDeadline, s.holding); s.hasMember(1) || s.hasMember(2) || (s.hasMember(0) && !s.outcome.Members[0].OnDisk) {
-		t.Errorf("the outcome is %v", s.outcome)
-	}
-	return s.outcome
-}
-
-func TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut(t *testing.T) {
-	testkit.KnownBug(t, "lone-replica-is-believed", "it commits on one replica's word")
-	if r := aloneOfThree(t); len(r.GetMembers()) > 0 {
-		t.Error("it commits on one replica's word")
-	}
-}
-
-func TestNoStepCommitsToFewerThanThreeDisks(t *testing.T) {
-	testkit.KnownBug(t, "three-disks-can-be-one", "it commits to too few disks")
-	if r := aloneOfThree(t); len(r.GetMembers()) > 0 && len(r.Members) < commit.Copies {
-		t.Error("it commits to too few disks")
-	}
-}
-
-func TestAMishapWithinTheToleranceIsRefused(t *testing.T) {
-	testkit.KnownBug(t, "small-mishap-passes-for-rounding", "its gradient counts")
-	s := newScript(t, fastLink, fastLink, fastLink)
-	s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1.0005), sketchOf(1), sketchOf(1)
-	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) == 3 {
-		t.Error("its gradient counts")
 	}
 }
 

@@ -70,7 +70,7 @@ type attempt struct {
 	legacy   legacy
 	recorded recorded
 
-	awaits     string // why its round may not begin: see awaitArchive
+	awaits     string // why its round may not begin: see waits.go
 	awaitedAt  time.Time
 	objected   string // the last objection to its commit
 	objectedAt time.Time
@@ -196,7 +196,7 @@ func (s *stage) tick(now time.Time) {
 	s.callGuests(now)
 	s.callAttendants(now)
 	s.hasRevoked = false
-	s.awaitArchive(now)
+	s.awaitMachines(now)
 	s.startForOutsiders(now)
 	s.liftHolds(now)
 	if s.startForDealer(now); due {

@@ -30,6 +30,7 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 		Links: c.estimator, Holders: c.registrar.Holders(), Work: c.work(), Pipeline: controls.Pipeline(c.settings, newest), CountsOnArchive: c.archives.AreCountedOn(),
 	}
 	swarm.Work.Archived = c.archives.Work(now)
+	swarm.Work.NeedsPairs = controls.IsProduction(c.settings, c.controls)
 	swarm.Peers = each(begun.Present, func(id uint64) survey.Peer {
 		v := c.volunteers[id]
 		return v.surveyed(now, churn.Hazard()*c.allChurn.Frailty(now, &v.life))

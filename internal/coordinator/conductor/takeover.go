@@ -116,7 +116,7 @@ func (s *stage) recover(now time.Time) {
 	if newest != nil {
 		s.adopt(now, newest)
 	}
-	s.awaitArchive(now)
+	s.awaitMachines(now)
 	if at := s.firstHandIn(); !at.IsZero() && !s.started() {
 		s.round.ResumeClock(s.bornAt, commit.Clock{}, s.bornAt.Sub(at)) // the last conductor was lost before its first record
 	}

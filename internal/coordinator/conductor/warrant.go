@@ -30,6 +30,7 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	})
 	evidence := warrant.Stage{
 		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
+		IsProduction: s.isProduction(),
 	}
 	if evidence.WantsArchive() {
 		evidence.Archive = s.deposit(now, commitment)
@@ -55,7 +56,7 @@ func (s *seat) disk(now time.Time) warrant.Disk {
 	isNamed := s.hasKept() || (s.attends() && s.progress.GetOnDisk())
 	isSlow := s.download.lagging && !s.holds()
 	switch {
-	case s.guest || !s.receives() || s.isLost(now):
+	case s.guest || !s.receives() || s.isLost(now) || !s.couldCarryOn():
 		return warrant.NoDisk
 	case isNamed && !s.IsQuiet(now) && s.last.GetProgress().GetOnDisk():
 		return warrant.Synced

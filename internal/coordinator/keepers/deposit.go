@@ -72,6 +72,9 @@ func (a *Archives) Unready(now time.Time, s Stage) (why string) {
 	return why
 }
 
+// CountFor reports whether any archive is to take a stage's results.
+func (a *Archives) CountFor(now time.Time, s Stage) bool { return len(a.keepersOf(now, s)) > 0 }
+
 func describe(id uint64, trouble string) string {
 	return fmt.Sprintf("the archive %s. To go on without it for good, run `swarmweave revoke %s`", trouble, identity.FormatID(id))
 }

@@ -24,6 +24,8 @@ type Front struct {
 	Step    uint64   // the open one
 	Unbegun uint64   // the first that a new plan can still change
 	Plan    *pb.Plan // of the open step, or nil
+	// IsStuck says that it gets to no later step without more peers.
+	IsStuck bool
 }
 
 // Open takes the plans in order.

@@ -19,7 +19,7 @@ func placed(stages ...[]uint64) (plan placement.Plan) {
 func (b *Book) propose(plan placement.Plan, reached map[uint64]uint64, steps ...uint64) *pb.Plan {
 	var fronts []Front
 	for stage, step := range steps {
-		fronts = append(fronts, Front{stage, step, step + 1, b.For(stage, step)})
+		fronts = append(fronts, Front{stage, step, step + 1, b.For(stage, step), false})
 	}
 	return b.Propose(plan, &pb.Settings{}, nil, fronts, reached)
 }
@@ -48,7 +48,7 @@ func TestAPlanBeginsSoonerInALaggingStageOnlyForPeersThatWereInNoLaterStep(t *te
 		b := twoPairs()
 		plan := b.propose(placed([]uint64{1}, []uint64{3, 4, comer}), reached, 100, 10)
 		b.Adopt(10)
-		if plan.FirstStepIn(0) != 101 || plan.FirstStepIn(1) != want || b.SeatsSoon(Front{1, 10, 11, b.For(1, 10)}, comer) != (want == 11) {
+		if plan.FirstStepIn(0) != 101 || plan.FirstStepIn(1) != want || b.SeatsSoon(Front{1, 10, 11, b.For(1, 10), false}, comer) != (want == 11) {
 			t.Errorf("with peer %d, the plan is %v", comer, plan)
 		}
 	}

@@ -57,7 +57,8 @@ func stagesIn(plans []*pb.Plan) map[uint64]int {
 func (b *Book) stageFirstSteps(plan *pb.Plan, fronts []Front, reached map[uint64]uint64) []uint64 {
 	steps, sooner, known := slices.Repeat([]uint64{plan.FirstStep}, len(fronts)), 0, b.Whereabouts()
 	for _, front := range fronts {
-		if !placement.IsFarBehind(front.Step, plan.FirstStep) || sooner == mostSooner {
+		isStuck := front.IsStuck && front.Unbegun < plan.FirstStep
+		if !isStuck && !placement.IsFarBehind(front.Step, plan.FirstStep) || sooner == mostSooner {
 			continue
 		}
 		ids, seated := PeersIn(plan, front.Stage), PeersIn(b.For(front.Stage, front.Unbegun), front.Stage)

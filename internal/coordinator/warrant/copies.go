@@ -56,6 +56,21 @@ func isOnEnoughDisks(s Stage) *Objection {
 	return nil
 }
 
+// LeastDisks is how many a production run's result is on before it commits, whoever has left, died or run out of room.
+const LeastDisks = 2
+
+// isOnTwoMachines counts any number of archives as one disk.
+func isOnTwoMachines(s Stage) *Objection {
+	disks := s.disks(Synced)
+	if s.Receipt.Deposited {
+		disks++
+	}
+	if s.IsProduction && disks < LeastDisks {
+		return &Objection{Why: "the result was on one disk, and a production run needs two: add a volunteer, or check the others' links and free space"}
+	}
+	return nil
+}
+
 func (s Stage) isUnwitnessed() bool { return s.count(func(p Peer) bool { return p.Holds }) < 2 }
 
 // isUndisputed lets neither side win if it is one machine's word against another's.

@@ -32,6 +32,8 @@ type Stage struct {
 	// HasOldDeposit says that the receipt counts on an archive that has not lately said that it has the result.
 	HasOldDeposit bool
 	BoundsNorms   bool
+	// IsProduction says that no step may rest on one disk.
+	IsProduction bool
 }
 
 // A Peer is what one machine has shown of the result.
@@ -60,7 +62,7 @@ type Objection struct {
 // A clause is one condition on a stage. It returns nil if that holds.
 type clause func(Stage) *Objection
 
-var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isUndisputed, isMeasuredByAnother}
+var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isOnTwoMachines, isUndisputed, isMeasuredByAnother}
 
 // Check returns each stage's first objection, or else those to the whole step. The step may commit if there are none.
 func Check(step Step) (objections []Objection) {

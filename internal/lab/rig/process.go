@@ -178,6 +178,8 @@ func command(binary string, arguments ...string) *exec.Cmd {
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		return strings.HasPrefix(setting, "SWARMWEAVE_") && !strings.HasPrefix(setting, "SWARMWEAVE_LOG_LEVEL=")
 	})
+	// A scenario may leave a stage with one peer, and expects it to go on. A release from before there were terms would refuse a flag.
+	cmd.Env = append(cmd.Env, "SWARMWEAVE_TRIAL=true")
 	cmd.SysProcAttr = ownGroup()
 	return cmd
 }

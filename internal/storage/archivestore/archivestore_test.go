@@ -337,6 +337,7 @@ func TestAnUpgradeKeepsThePersonsFilesForATrainerThatNamesNoEdition(t *testing.T
 	a.save(1, 4, "b")
 	testkit.Check(t, a.Receipts().Put(&pb.Receipt{Step: 4, Edition: &pb.Edition{Number: 1}}))
 	testkit.Check(t, os.Mkdir(a.ScriptDir(0), 0o700))
+	testkit.Check(t, a.SetFooting(0, &pb.Footing{Trusted: a.Snapshots().List()[0], AuditedStep: 4}))
 	testkit.Check(t, os.Mkdir(a.Companions(), 0o700))
 	testkit.Check(t, os.WriteFile(filepath.Join(a.Companions(), "config"), nil, 0o600))
 	_, err := a.export(to)

@@ -84,7 +84,7 @@ func TestAnArchiveCopiesAStageThatIsWhollyBehindNAT(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	router, s := newRouter(t, "neither", 7300, 7500, 7600), newSwarm(t, serverIP+":7300")
+	router, s := newRouter(t, "neither", 7300, 7500, 7600), newSwarm(t, serverIP+":7300", "--trial")
 	s.startArchive("7600")
 	// It owns the vector, but has no state.
 	server := s.startPeer((*exec.Cmd).Start, "server", 2, "--port=7500")

@@ -19,7 +19,7 @@ type home struct {
 }
 
 func newHome(t *testing.T, speaks string, flags ...string) *home {
-	h := &home{router: newRouter(t, speaks, 7300, 7500), swarm: newSwarm(t, serverIP+":7300")}
+	h := &home{router: newRouter(t, speaks, 7300, 7500), swarm: newSwarm(t, serverIP+":7300", "--trial")}
 	h.server = h.startPeer((*exec.Cmd).Start, "server", 1, "--port=7500")
 	h.await(h.server, "reachable", isReachable)
 	h.peer = h.startPeer(h.router.startAtHome, "home", 2, flags...)

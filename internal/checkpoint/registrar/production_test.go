@@ -1,0 +1,95 @@
+package registrar_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func newProduction(t *testing.T, members ...int) *swarm {
+	s := newSwarm(t, members...)
+	s.view.IsProduction = true
+	return s
+}
+
+func (s *swarm) expectNoneSettled() {
+	s.Helper()
+	if i := slices.IndexFunc(s.written, (*pb.Checkpoint).GetSettled); i >= 0 {
+		s.Fatalf("it has settled %v", s.written[i])
+	}
+}
+
+func TestALoneMemberIsNeverSettledAndWaitsOnceItsResultsHavePiledUp(t *testing.T) {
+	s := newProduction(t, 2, 1)
+	for !s.AwaitsSecond(1) && s.step() < 1000 {
+		s.train(1)
+	}
+	s.takeOver()
+	s.view.AtBoundary = true
+	s.pass(time.Hour)
+	if s.expectNoneSettled(); s.step() < 384 || s.step() > 410 || !s.AwaitsSecond(1) || s.AwaitsSecond(0) || s.IsAtCheckpoint() {
+		t.Fatalf("at step %d, the lone stage waits: %v", s.step(), s.AwaitsSecond(1))
+	}
+}
+
+func TestANewcomerOrAScriptSecondsALoneMemberWithoutAStep(t *testing.T) {
+	for _, isScript := range []bool{false, true} {
+		s := newProduction(t, 1)
+		s.train(420)
+		s.pass(time.Minute)
+		if isScript {
+			s.archive(true)
+		} else {
+			s.join(0)
+		}
+		if s.pass(time.Minute); s.AwaitsSecond(0) || s.SettledStep(0) != 420 || len(s.newest().Files[0].ComputedBy) != 2 {
+			t.Errorf("with a script: %v, the newest is %v", isScript, s.newest())
+		}
+	}
+}
+
+func TestAnArchivesErrorThatNoSketchShowsIsNotSettledBesideOneMember(t *testing.T) {
+	s := newProduction(t, 1)
+	s.archive(true).wrong = true
+	s.train(40)
+	s.pass(10 * time.Minute)
+	if s.expectNoneSettled(); len(s.Glance(0).Disagreeing) != 2 {
+		t.Errorf("the organiser is shown %v", s.Glance(0))
+	}
+	s.peers[0].dead = true
+	s.takeOver()
+	s.pass(10 * time.Minute)
+	s.expectNoneSettled()
+	s.join(0)
+	s.join(0)
+	if s.pass(10 * time.Minute); s.SettledStep(0) != 40 {
+		t.Errorf("beside two newcomers, the newest is %v", s.newest())
+	}
+}
+
+func TestAnArchiveWhoseMembersAreKilledWritesOneMachinesCheckpoint(t *testing.T) {
+	s := newProduction(t, 2)
+	s.archive(true)
+	s.train(20)
+	s.peers[0].dead, s.peers[1].dead = true, true
+	s.pass(time.Minute)
+	s.peers[0].dead = false
+	s.pass(time.Minute)
+	s.expect("16 ARCHIVE", "20 SINGLE?", "20 ARCHIVE")
+}
+
+func TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered(t *testing.T) {
+	s := newProduction(t, 2)
+	s.peers[0].wrong, s.peers[1].idle = true, true
+	s.train(3)
+	s.pass(time.Minute)
+	s.expect()
+	s.peers[1].dead = true
+	s.peers[0].wrong = false // its error recurs, so it agrees with itself
+	s.takeOver()
+	s.train(300)
+	s.pass(5 * time.Minute)
+	s.expectNoneSettled()
+}

@@ -1,0 +1,104 @@
+package conductor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A round that could only abort for want of other machines does not begin, so that its data is not skipped. This only spares
+// aborts: package warrant decides what commits. Any such wait ends by itself when volunteers come.
+
+func (s *stage) isProduction() bool { return controls.IsProduction(s.settings, s.plan.GetControls()) }
+
+func (s *stage) hasState() bool {
+	return s.last.GetStateful() || slices.ContainsFunc(s.seats, s.hasFile)
+}
+
+// couldCarryOn is false in a production run of a peer that has no state to apply the stage's results to. Its disk would save no step.
+func (s *seat) couldCarryOn() bool {
+	return !s.stage.isProduction() || s.isCounted() || s.last.GetHasTrainer() || s.stage.hasFile(s) || !s.stage.hasState()
+}
+
+// mayKeep errs towards yes: a trainer that has been late shows only by its next hand-in that it is back.
+func (s *seat) mayKeep(now time.Time) bool {
+	isAtWork := s.absence(now) == nil && !s.isOutFor(pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_RESTING)
+	return s.disk(now) != warrant.NoDisk || isAtWork && s.couldCarryOn()
+}
+
+// awaitMachines notes why the round may not begin, if it has not.
+func (s *stage) awaitMachines(now time.Time) {
+	was := s.awaits
+	if s.awaits = ""; !s.started() && s.count((*seat).Known) == 0 {
+		s.awaits = cmp.Or(s.whyTooFewDisks(now, 0), s.whyUnseconded())
+	}
+	if was == "" && s.awaits != "" {
+		s.log.Info("waiting for other machines", "stage", s.index, "step", s.step, "why", s.awaits)
+	}
+	if was != "" {
+		s.awaitedAt = now
+	}
+}
+
+// whyTooFewDisks is empty if the stage would have enough with so many more peers.
+func (s *stage) whyTooFewDisks(now time.Time, more int) string {
+	if more+s.count(func(seat *seat) bool { return seat.disk(now) != warrant.NoDisk }) >= commit.Copies {
+		return ""
+	}
+	if why := s.archives.Unready(now, s.archived()); why != "" {
+		return "fewer than three of its peers can keep a result, and " + why
+	}
+	disks := more + s.count(func(seat *seat) bool { return seat.mayKeep(now) })
+	if !s.isProduction() || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived()) {
+		return ""
+	}
+	cure := "add a volunteer"
+	if s.hasState() || s.archived().HasStart {
+		cure += ", or start an archive with `swarmweave archive`"
+	}
+	if isCatchingUp := func(seat *seat) bool { return seat.isOutFor(pb.Drop_REASON_CATCHING_UP) }; s.count(isCatchingUp) > 0 {
+		cure = fmt.Sprintf("let %s catch up, or %s", s.nameSome(isCatchingUp), cure)
+	}
+	return "a production run keeps each step on two disks, and the stage has no second: " + cure
+}
+
+// whyUnseconded is empty unless the results that wait for a second computation have reached their bound.
+// A pipeline's step that has begun goes on in all stages: see holdsMicrobatches.
+func (s *stage) whyUnseconded() string {
+	if !s.registrar.AwaitsSecond(s.index) || s.isPiping() {
+		return ""
+	}
+	return fmt.Sprintf("no two machines have agreed on its weights since step %d, and a production run keeps all results until they do: "+
+		"add a volunteer, or run the script in the archive", s.registrar.SettledStep(s.index))
+}
+
+// holdsMicrobatches reports whether a production pipeline begins no further step, so that the plan which helps can hold for it.
+// What an earlier conductor may have begun must end.
+func (s *stage) holdsMicrobatches(step uint64) bool {
+	waits := s.awaits != "" && !s.isDecided()
+	return s.isProduction() && step > s.inheritedStep && (waits || s.registrar.AwaitsSecond(s.index))
+}
+
+// skipToHelp aborts a waiting step if the peers that would end the wait have seats only from a later one, and reports whether it did.
+func (s *stage) skipToHelp(now time.Time) bool {
+	next := s.plans.Newest()
+	if s.awaits == "" || s.started() || controls.Halts(next) {
+		return false
+	}
+	coming := len(those(plans.PeersIn(next, s.index), func(id uint64) bool {
+		seat, v := s.seatOf[id], s.volunteers[id]
+		isSeated := seat != nil && !seat.guest && !seat.rests()
+		return !isSeated && v != nil && v.isPresent(now) && !v.restsUnder(next)
+	}))
+	if coming > 0 && s.whyTooFewDisks(now, coming) == "" {
+		s.abort(now, fmt.Sprintf("the stage had too few machines, so it skips to step %d, from which it has more", next.FirstStepIn(s.index)))
+	}
+	return s.isDecided()
+}

@@ -1,0 +1,122 @@
+package outside_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+// No step and no export of a production run rests on one machine.
+
+func newProduction(t *testing.T) *swarm {
+	return newSwarm(t, testkit.CoordinatorAddress(t), "--production", "--coordinators=1")
+}
+
+// trainLater begins a step that is to wait, and returns what ends it.
+func (s *swarm) trainLater(l *learner) (awaitCommit func(others ...*learner)) {
+	s.follow(l)
+	reply := s.handIn(l.volunteer)
+	return func(others ...*learner) {
+		s.Helper()
+		var replies []func() error
+		for _, other := range others {
+			s.follow(other)
+			theirs := s.handIn(other.volunteer)
+			replies = append(replies, func() error {
+				got, _ := s.awaitOutcome(other, theirs) // it may have come too late, and catches up
+				return other.heed(s.ctx, got)
+			})
+		}
+		got, err := s.awaitOutcome(l, reply)
+		testkit.Check(s, err)
+		testkit.Check(s, l.heed(s.ctx, got))
+		for _, await := range replies {
+			testkit.Check(s, await())
+		}
+		s.step++
+		s.noteTruth(got.Receipt, append(others, l))
+	}
+}
+
+func TestAStageOfOneWaitsWhileItsArchiveIsStoppedAndLosesNothingWithItsDisk(t *testing.T) {
+	s := newProduction(t)
+	archive, ada := s.startArchive("0"), s.enlist("ada", 2)
+	s.awaitStatus("has a copy of")
+	s.train(3, ada)
+	archive.signal(syscall.SIGTERM)
+	<-archive.exited
+	s.awaitStatus("Stage 0 waits before step 4, as a production run keeps each step on two disks, and the stage has no second: add a volunteer, or start an archive")
+	awaitCommit := s.trainLater(ada)
+	s.startArchive("0")
+	awaitCommit()
+	killAll(ada.process)
+	testkit.Check(t, os.RemoveAll(filepath.Join(s.dir, "ada")))
+	s.wantNewcomerTrue("ben")
+}
+
+func TestANewcomerGivesAStageItsSecondDiskAndItsExport(t *testing.T) {
+	s := newProduction(t)
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	s.train(3, ada, ben)
+	killAll(ben.process)
+	s.awaitStatus("the stage has no second")
+	awaitCommit := s.trainLater(ada)
+	cyd := s.enlist("cyd", 5)
+	awaitCommit(cyd)
+	s.startArchive("0")
+	s.archiveSteps(3, ada, cyd)
+	s.wantTrue(ada, cyd)
+	s.wantExport(s.step)
+}
+
+// The archive only stores, so it is a second disk and no second computation.
+func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T) {
+	s := newProduction(t)
+	s.startArchive("0")
+	eve := s.enlist("eve", 1)
+	eve.drift = 0.5
+	s.awaitStatus("has a copy of")
+	s.train(130, eve) // a trial believes her after 112
+	s.finish(eve)
+	s.awaitStatus("Only one machine has computed stage 0's checkpoint of step 130")
+	testkit.Eventually(t, "her file in the archive", func() bool { return s.archived("checkpoints/stage-0-step-130") != nil })
+	s.wantRefusal("a production run needs two", "export", "--dir=archive", "model")
+	s.wantRefusal("a production run needs two", "export", "--dir=archive", "model", "--offline")
+	killAll(eve.process)
+	ben, cyd := s.wantNewcomerTrue("ben"), s.wantNewcomerTrue("cyd")
+	if slices.Max(append(ben.loaded, 0)) > 0 {
+		t.Errorf("a newcomer is given the states of steps %v", ben.loaded)
+	}
+	s.finish(ben, cyd)
+	s.awaitExportable()
+	s.wantExport(s.step)
+}
+
+func TestAMemberAndTheArchivesScriptAreTwoComputations(t *testing.T) {
+	s := newProduction(t)
+	s.startArchive("0", scriptWith(0)...)
+	s.awaitStatus("up to date, at step 0")
+	ada := s.enlist("ada", 1)
+	ada.rounding = 1
+	s.archiveSteps(20, ada)
+	s.wantExport(20)
+}
+
+func TestAnArchivesErrorThatOnlyItsOneMemberCanSeeIsNotExported(t *testing.T) {
+	s := newProduction(t)
+	s.startArchive("0", slices.Insert(scriptWith(0), 1, errorVariable+"=1")...)
+	s.awaitStatus("up to date, at step 0")
+	ada := s.enlist("ada", 1)
+	s.train(3, ada)
+	testkit.Eventually(t, "their disagreement", func() bool {
+		s.follow(ada)
+		return s.statusHas("have differed")
+	})
+	s.wantRefusal("archive", "export", "--dir=archive", "model")
+	killAll(ada.process)
+	s.wantRefusal("archive", "export", "--dir=archive", "model", "--offline")
+}
