@@ -35,6 +35,9 @@ type labSimCommand struct {
 	// Off by default, as it would change what each seed tells. Turn it on after a change to the guard. There is no gain to measure
 	// (journal/370-stricter-judges.md).
 	Guard bool `help:"Give each training story vectors like gradients, and turn the guard on."`
+	// Both are off by default, so that a sweep tries both terms. Turn one on to try it alone. There is no gain to measure (journal/550-two-machines.md).
+	Production bool `xor:"terms" help:"Put every run into production, where nothing may rest on one machine. By default a third are."`
+	Trial      bool `xor:"terms" help:"Make every run a trial."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
@@ -65,6 +68,11 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		}
 		if c.Guard {
 			c.Story[i] = c.Story[i].WithGuard()
+		}
+		if c.Production {
+			c.Story[i] = c.Story[i].InProduction()
+		} else if !c.Trial {
+			c.Story[i] = c.Story[i].OnDrawnTerms()
 		}
 	}
 	var s sim.Summary

@@ -34,6 +34,7 @@ func (w *world) end() {
 	}
 	w.finished = slices.Clone(trained)
 	trained = slices.DeleteFunc(trained, func(stage uint32) bool { return len(w.crew(stage)) == 0 || w.isBlocked(stage) })
+	w.countLastComputers()
 	if w.archiveComputes() && w.chance(0.3) {
 		w.killAllVolunteers(trained)
 	}
@@ -49,7 +50,11 @@ func (w *world) end() {
 	w.await(func() bool {
 		return !slices.ContainsFunc(w.volunteers(), func(m *machine) bool { return m.peer != nil && !m.isForger() })
 	})
-	for until := w.now + recoverWithin/3; w.now < until && w.judge.wantsLastStep(trained) != nil; {
+	within := recoverWithin / 3
+	if w.isProduction() { // an archive first waits as long for a member to second it
+		within *= 2
+	}
+	for until := w.now + within; w.now < until && w.judge.wantsLastStep(trained) != nil; {
 		w.advance()
 	}
 	if wanting := w.judge.wantsLastStep(trained); wanting != nil {
@@ -72,6 +77,7 @@ func (w *world) killAllVolunteers(trained []uint32) {
 		return !slices.ContainsFunc(trained, func(stage uint32) bool { return !w.judge.leadsTo(stage, w.ledger.lastStep(stage), files) })
 	})
 	w.say("FAULT", "all the volunteers are killed")
+	w.wereAllKilled = true
 	for _, m := range w.volunteers() {
 		m.gone = true
 		m.stop()
@@ -144,6 +150,9 @@ func (j *judge) wantsLastStep(trained []uint32) *want {
 		if !slices.ContainsFunc(keepers, func(m *machine) bool { return slices.ContainsFunc(m.onDisk(), isIt) }) {
 			return &want{lastStepKept, fmt.Sprintf("the file of stage %d is not on the archive's disk, or without one on any", stage)}
 		}
+	}
+	if !j.mayBeExported() {
+		return nil
 	}
 	if a := w.archive; a != nil && a.peer != nil && len(trained) == int(w.settings.Stages) && len(w.lines()) == 1 {
 		if step := a.peer.archivist.summary().GetExportStep(); step < j.lastChange(0) {

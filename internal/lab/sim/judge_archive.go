@@ -31,6 +31,9 @@ func (j *judge) checkArchive(report *pb.ArchiveReport) {
 		if step := report.ExportStep; step != nil && find(uint32(stage), *step, true) == nil {
 			j.violate(onlyNamed, "the archive offers an export of step %d, and lacks the named file of stage %d", *step, stage)
 		}
+		if report.ExportStep != nil && j.w.isProduction() {
+			j.checkExport(uint32(stage), *report.ExportStep)
+		}
 		for _, span := range standing.Spans {
 			if find(span.Stage, span.FromStep, true) == nil && (span.FromStep > 0 || j.w.recordsFirst) { // every trainer makes the first
 				j.violate(stateKept, "the archive claims the state of stage %d after step %d, and lacks it", span.Stage, span.FromStep)
@@ -98,7 +101,7 @@ func (j *judge) noteArchive(from *peer, report *pb.ArchiveReport) {
 // The check of progress sees that this ends.
 func (j *judge) noteStall(stage uint32, lasts time.Duration) {
 	w, key := j.w, stepKey{stage, j.w.ledger.openStep(int(stage))}
-	if w.archive == nil {
+	if w.archive == nil && !w.isProduction() {
 		j.violate(deadlines, "stage %d waits for an archive, and the run has none", stage)
 	}
 	if clock := j.clocks[key]; clock != nil && clock.epoch == w.ledger.epoch && w.now-clock.startedAt > 2*lasts && j.isQuiet(w.now-clock.startedAt) {
@@ -110,4 +113,7 @@ func (j *judge) noteStall(stage uint32, lasts time.Duration) {
 	}
 	j.stalls[key] = span{cmp.Or(j.stalls[key].from, w.now-lasts), w.now + lasts}
 	delete(j.clocks, key)
+	if c := j.stepClock; c != nil && c.step == key.step && w.isProduction() { // no stage is dealt any microbatch meanwhile
+		c.held = append(c.held, span{w.now - lasts, w.now + lasts})
+	}
 }

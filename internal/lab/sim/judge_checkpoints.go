@@ -101,6 +101,9 @@ func (j *judge) proposedCheckpoint(t *term, c *pb.Checkpoint) {
 		j.checkSketch(t, c.Step, f, author)
 		j.checkDisks(c, f, author)
 		j.checkPreference(c.Step, f)
+		if c.Settled {
+			j.checkSeconded("settled", c.Step, f)
+		}
 		if c.Settled && isOneMachines(f.Basis) {
 			j.checkSettling(c.Step, f)
 		}
@@ -136,7 +139,10 @@ func (j *judge) checkComputers(step uint64, f *pb.Checkpoint_File, author comput
 	}
 	slices.Sort(ids)
 	keys := map[pb.Checkpoint_Basis]int{pb.Checkpoint_BASIS_TWO_KEYS: 2}
-	if ids = slices.Compact(ids); len(ids) != cmp.Or(keys[f.Basis], 1) || (f.Basis == pb.Checkpoint_BASIS_ARCHIVE && w.byID[ids[0]] != w.archive) {
+	if w.isProduction() {
+		keys[pb.Checkpoint_BASIS_ARCHIVE] = 2
+	}
+	if ids = slices.Compact(ids); len(ids) != cmp.Or(keys[f.Basis], 1) || (f.Basis == pb.Checkpoint_BASIS_ARCHIVE && w.byID[f.ComputedBy[0].Id] != w.archive) {
 		j.violate(appointed, "step %d of stage %d is %v, by %v", step, f.Stage, f.Basis, f.ComputedBy)
 	}
 	switch f.Basis {
@@ -144,7 +150,12 @@ func (j *judge) checkComputers(step uint64, f *pb.Checkpoint_File, author comput
 		j.checkVouches(ids[0], f, author)
 		j.checkVouches(ids[1], f, author)
 	case pb.Checkpoint_BASIS_ARCHIVE:
-		j.checkTwice(ids[0], author)
+		if w.isProduction() {
+			j.checkVouches(ids[0], f, author)
+			j.checkVouches(ids[1], f, author)
+		} else {
+			j.checkTwice(ids[0], author)
+		}
 		if f.UnauditedStep == 0 && j.isBorrowed(author.file.snapshot, author.data) {
 			j.violate(appointed, "step %d of stage %d passes for the archive's own, and rests on volunteers", step, f.Stage)
 		}

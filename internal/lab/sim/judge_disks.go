@@ -33,6 +33,7 @@ func (j *judge) hasCopy(id uint64, r *pb.Receipt) bool {
 }
 
 func (j *judge) checkCopies(r *pb.Receipt) {
+	j.checkTwoDisks(r)
 	copies := 0
 	for _, m := range r.Members {
 		if m.OnDisk && !j.hasCopy(m.Id, r) {

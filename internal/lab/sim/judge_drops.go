@@ -50,7 +50,7 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	if w.climate == households {
 		j.checkHouseholds(r)
 	}
-	if r.Aborted != "" && j.couldCommit(r) && !fellShort(r) { // checkShortfall judges those
+	if r.Aborted != "" && j.couldCommit(r) && !fellShort(r) && !j.skipsToHelp(r) { // checkShortfall judges those
 		j.violate(nobodyLeft, "step %d is aborted for mere %s: %s", r.Step, w.climate, r.Aborted)
 	}
 	for _, drop := range drops {

@@ -52,6 +52,7 @@ type stepClock struct {
 	// A stage may wait without end while none of its peers can go on from a state.
 	ableAt [mostStages]time.Duration
 	unable [mostStages][]span
+	held   []span // in which `status` said that some stage of a production run waits for more machines
 }
 
 // noteClose is told of each course that a conductor sends.
@@ -108,7 +109,7 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 	}
 	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], j.waitsForOthers(key))
 	if c.closedAt[key.stage] == 0 {
-		excuses = slices.Concat(excuses, j.throttles, j.workIn(step, step)) // microbatches have no deadline, and take as long as the links need
+		excuses = slices.Concat(excuses, c.held, j.throttles, j.workIn(step, step)) // microbatches have no deadline, and take as long as the links need
 	}
 	if led := (span{from, w.now}).outside(excuses); led > allowed {
 		j.violate(hardEnds, "stage %d holds step %d up %v after %s; the limit is %v", key.stage, step, led, what, allowed)

@@ -65,7 +65,7 @@ func (j *judge) checkBegun(r *pb.Receipt) {
 	hasBegun := slices.ContainsFunc(ids, func(id uint64) bool {
 		return len(j.offersOf(id, r)) > 0 || r.DropOf(id).GetReason() == pb.Drop_REASON_BAD_INPUT // its own peer may have refused it
 	})
-	if w.isPipelined() || r.Rollback() != nil || hasBegun || j.clocks[stepKey{r.Stage, r.Step}] != nil {
+	if w.isPipelined() || r.Rollback() != nil || hasBegun || j.clocks[stepKey{r.Stage, r.Step}] != nil || j.skipsToHelp(r) {
 		return
 	}
 	if strings.Contains(r.Aborted, "only one peer has its weights") {

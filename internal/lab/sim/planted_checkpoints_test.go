@@ -51,7 +51,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	singleWaits: {
 		{"a lone member's checkpoint is settled at once", []edit{
-			{inRegistrar + "record.go", "(weakest == single && l.hasLongBeenAlone(record))", "weakest == single"},
+			{inRegistrar + "record.go", "(weakest == single && !l.view.IsProduction && l.hasLongBeenAlone(record))", "weakest == single"},
 		}},
 		{"anybody loads a checkpoint that is not settled", []edit{
 			{inReplica + "way.go", "(isSound(n) || n.Own) && ", ""},

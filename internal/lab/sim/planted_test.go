@@ -33,6 +33,8 @@ var alwaysPlanted = []string{
 	"the checker is not waited for",
 	"only the last checkpoint is kept",
 	"a forger's sketch goes into the record",
+	"a production step commits to one disk",
+	"a production run exports one machine's state",
 }
 
 // An edit replaces a piece of a file, whose path starts from internal/allreduce. It is made in a copy, which the compiler is given instead.

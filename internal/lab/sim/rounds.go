@@ -59,6 +59,10 @@ func (w *world) recruit() {
 	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == fewMachines {
 		return
 	}
+	w.enlist()
+}
+
+func (w *world) enlist() {
 	m := w.newMachine()
 	m.open, m.declared, m.newcomerIn, w.recruitedAt = true, nil, w.round+1, w.now
 	m.boot()

@@ -73,6 +73,7 @@ type world struct {
 	rogue      *rogue  // likewise
 
 	story      Story
+	runTerms   pb.Terms
 	hasTarget  bool // or a bound on the noise
 	hasNoise   bool
 	isLarge    bool
@@ -106,10 +107,13 @@ type world struct {
 	hasScript   bool     // the archive computes
 	isEnding    bool
 	finished    []uint32 // the stages that have decided the last round
-	byID        map[uint64]*machine
-	ledger      ledger
-	terms       []*term // the conductors that run, oldest first
-	judge       judge
+	// At the end: whether the volunteers had no time to part, and the fewest machines that could compute a stage's last step.
+	wereAllKilled bool
+	lastComputers int
+	byID          map[uint64]*machine
+	ledger        ledger
+	terms         []*term // the conductors that run, oldest first
+	judge         judge
 
 	climate     climate
 	ambushes    [moments][]func()
@@ -146,7 +150,9 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, hasGuard := strings.CutSuffix(string(name), withGuard)
+	name = name.drawTerms(seed)
+	plain, isProduction := strings.CutSuffix(string(name), inProduction)
+	plain, hasGuard := strings.CutSuffix(plain, withGuard)
 	plain, hasEditions := strings.CutSuffix(plain, withEditions)
 	plain, looksAhead := strings.CutSuffix(plain, lookingAhead)
 	plain, isHeavy := strings.CutSuffix(plain, asHeavy)
@@ -201,6 +207,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	w.isCustody = Story(plain) == Custody
 	if hasGuard {
 		w.rogue = newRogue(honest, 0)
+	}
+	if isProduction {
+		w.runTerms = pb.Terms_TERMS_PRODUCTION
 	}
 	w.populate(seed)
 	w.judge.goesOn = true
@@ -258,6 +267,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 func (w *world) populate(seed uint64) {
 	peers := w.chooseRun(seed)
 	s := w.settings
+	s.Terms = w.runTerms
 	if w.hasNoise {
 		s.Noise = pick(w.dice, 0.01, 0.05, 0.05, 0.2, 1)
 		w.say("world", "the noise may be %g", s.Noise)

@@ -27,7 +27,9 @@ func (w *world) endStalls(t *term) {
 	w.lookedAt = w.now
 	for stage, shown := range t.conductor.Glance(t.clock()).Stages {
 		if shown.Awaits == "" {
-			w.revokeLostArchives(w.ledger.receipt(stage, w.ledger.lastStep(uint32(stage))).GetAborted())
+			aborted := w.ledger.receipt(stage, w.ledger.lastStep(uint32(stage))).GetAborted()
+			w.revokeLostArchives(aborted)
+			w.answerCall(aborted)
 			continue
 		}
 		w.say(t.name, "has stage %d wait, as %s", stage, shown.Awaits)
@@ -37,6 +39,7 @@ func (w *world) endStalls(t *term) {
 		}
 		w.judge.noteStall(uint32(stage), every)
 		w.revokeLostArchives(shown.Awaits)
+		w.answerCall(shown.Awaits)
 	}
 }
 

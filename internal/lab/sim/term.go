@@ -86,7 +86,7 @@ func (w *world) elect() *term {
 	})
 	t.soon(conductor.TickEvery, t.tick)
 	t.soon(surveyEvery, t.plan)
-	if w.hasState() || w.isTraining() {
+	if w.hasState() || w.isTraining() || w.isProduction() {
 		t.soon(0, t.readLedger)
 	}
 	return t

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestProductionSeeds(t *testing.T) {
+	t.Parallel()
+	s := runSeeds(t, States.InProduction(), *seeds/4)
+	if s.Adopted > 0 || min(s.Endings, s.Bases[pb.Checkpoint_BASIS_ARCHIVE], s.Bases[pb.Checkpoint_BASIS_SINGLE]) == 0 {
+		t.Errorf("the stories are too tame, or a wrong state was settled: %+v", s.TrainingTally)
+	}
+}
+
+func TestProductionSeedsWithoutStates(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Averaging.InProduction(), *seeds/4)
+}
+
+func TestAThirdOfTheSeedsDrawProduction(t *testing.T) {
+	t.Parallel()
+	drawn := map[Story]int{}
+	for seed := range uint64(3000) {
+		drawn[States.OnDrawnTerms().drawTerms(seed)]++
+	}
+	if n := drawn[States.InProduction()]; n < 900 || n > 1100 || n+drawn[States] != 3000 {
+		t.Errorf("the stories are %v", drawn)
+	}
+}
+
+var plantedProductionBugs = []plantedBug{
+	{"a production step commits to one disk", []edit{
+		{"../coordinator/warrant/copies.go", "const LeastDisks = 2", "const LeastDisks = 1"},
+	}},
+	{"a production run exports one machine's state", []edit{
+		{"../checkpoint/checkpoint.go", "len(named.GetComputedBy()) < 2", "len(named.GetComputedBy()) < 1"},
+	}},
+	{"a production run settles one machine's state", []edit{
+		{"../checkpoint/registrar/record.go", "!l.view.IsProduction && l.hasLongBeenAlone(record)", "l.hasLongBeenAlone(record)"},
+	}},
+}
+
+func TestPlantedProductionBugs(t *testing.T) {
+	t.Parallel()
+	plantAll(t, plantedProductionBugs, States.InProduction(), "^TestProductionSeeds$", onTwoMachines)
+}
