@@ -49,11 +49,12 @@ def train(folder: Path, steps: int) -> None:
             began = time.perf_counter()
             inputs, labels = lm.batch(SAMPLES, step, name)
             optimizer.zero_grad()
-            lm.loss(model(inputs), labels).backward()
+            loss = lm.loss(model(inputs), labels)
+            loss.backward()
             with (
                 mock.patch.object(inner, "step") if (name, step) == ("cai", SKIPPED_STEP) else contextlib.nullcontext()
             ):
-                optimizer.step(weight=SAMPLES)
+                optimizer.step(weight=SAMPLES, loss=loss)
             step_s.append(time.perf_counter() - began)
     figures = {"checks_s": checks.seconds / len(step_s), "step_s": statistics.median(step_s)}
     torch.save((parameters_to_vector(model.parameters()).detach().double(), figures), folder / "returned.pt")

@@ -104,7 +104,8 @@ def with_accelerate(peer: swarmweave.Peer, model: Any, batch_size: int, way: Way
         if swarm.steps >= way.steps:  # swarm
             break
         with accelerator.accumulate(model):
-            accelerator.backward(model(**batch).loss)
+            swarm.loss = loss = model(**batch).loss  # swarm
+            accelerator.backward(loss)
             optimizer.step()
             scheduler.step()
             optimizer.zero_grad()

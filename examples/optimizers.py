@@ -84,8 +84,9 @@ def train(folder: Path, name: str, dtype: torch.dtype, steps: int) -> torch.Tens
     while optimizer.steps < steps:
         inputs = torch.randn(32, WIDTH, dtype=dtype)
         optimizer.zero_grad()
-        nn.functional.mse_loss(part.module(inputs), inputs.flip(1)).backward()
-        receipt = optimizer.step(weight=len(inputs))
+        loss = nn.functional.mse_loss(part.module(inputs), inputs.flip(1))
+        loss.backward()
+        receipt = optimizer.step(weight=len(inputs), loss=loss)
         if receipt and receipt.step >= steps // 3 and len(receipt.members) < 3:
             time.sleep(0.5)  # or the run would be over before cai is in
     return parameters_to_vector(part.module.parameters()).detach().double()

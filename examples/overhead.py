@@ -92,8 +92,9 @@ def whole(peer: swarmweave.Peer, name: str, samples: int) -> Callable[[int], Non
         while optimizer.steps < last_step:
             inputs, labels = lm.batch(samples, optimizer.steps, peer.dir.name)
             optimizer.zero_grad()
-            lm.loss(model(inputs), labels).backward()
-            optimizer.step(weight=samples)
+            loss = lm.loss(model(inputs), labels)
+            loss.backward()
+            optimizer.step(weight=samples, loss=loss)
 
     return run
 

@@ -107,7 +107,7 @@ def main(size: str, device: str, gpu_gb: float | None, count: int) -> None:
                 for gradient in optimizer.part.gradients().values():
                     gradient.normal_(std=1e-4)
             spent.clear()
-            assert optimizer.step()
+            assert optimizer.step(loss=1.0)
             steps.append(spent | {"seals, sketches and the rest": 2 * spent["step()"] - sum(spent.values())})
 
         for _ in range(count):

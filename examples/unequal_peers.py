@@ -41,7 +41,7 @@ def train(peer: swarmweave.Peer, batches: int, settings: dict[str, Any]) -> dict
     while optimizer.steps < STEPS:
         time.sleep(batches * PEERS[peer.dir.name][0])
         model.weight.grad = gradient.clone()
-        optimizer.step(weight=batches)
+        optimizer.step(weight=batches, loss=1.0)
         reached_at.setdefault(optimizer.steps, time.monotonic())
     return reached_at
 

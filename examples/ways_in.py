@@ -53,8 +53,9 @@ class Model(lightning.LightningModule):
 def loop(model: Model, optimizer: Any, steps: int) -> None:
     for row in model.rows[:steps]:
         optimizer.zero_grad()
-        model(**row)["loss"].backward()
-        optimizer.step()
+        loss = model(**row)["loss"]
+        loss.backward()
+        optimizer.step(loss.detach)  # a plain optimizer takes a loss only from a closure
 
 
 def alone(_: swarmweave.Peer, model: Model, steps: int) -> None:

@@ -78,8 +78,9 @@ def train(peer: swarmweave.Peer, trial: Trial, index: int) -> dict[int, Tensor]:
     with contextlib.suppress(swarmweave.Suspended):
         while optimizer.steps < trial.steps:
             optimizer.zero_grad()
-            trial.loss(model, index, optimizer.next_step).backward()
-            optimizer.step(weight=trial.batches[index])
+            loss = trial.loss(model, index, optimizer.next_step)
+            loss.backward()
+            optimizer.step(weight=trial.batches[index], loss=loss)
             if index == 1:
                 path[optimizer.next_step] = parameters_to_vector(model.parameters()).detach()
     return path

@@ -71,7 +71,7 @@ def time_training(values: int, tensors: int, mbit: float) -> None:
     def step(model: torch.nn.Module, optimizer: torch.optim.Optimizer) -> float:
         for weight in model.parameters():
             weight.grad = weight.detach() - 0.5
-        return timed(optimizer.step)
+        return timed(lambda: optimizer.step(lambda: 1.0))
 
     def join(name: str, floor_s: float, floor: str) -> Optimizer:
         built, began = build(), time.perf_counter()

@@ -31,7 +31,7 @@ type Request struct {
 	Op     string  `json:"op"`
 	Step   uint64  `json:"step,omitempty"`
 	Weight float64 `json:"weight,omitempty"`
-	// Loss, with a hand-in, is the mean over its samples. It is optional, and only shown to the organiser.
+	// Loss, with a hand-in, is the mean over its samples. The organiser is shown it, and the guard judges by it.
 	Loss *float32 `json:"loss,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
@@ -227,6 +227,8 @@ type Status struct {
 	TrainerMissedSteps uint64 `json:"trainer_missed_steps,omitempty"`
 	// LearningRateFactor is the organiser's for Step, if there is one. It is for local steps.
 	LearningRateFactor float64 `json:"learning_rate_factor,omitempty"`
+	// NeedsLoss says that the run's guard is to have a Loss with every gradient.
+	NeedsLoss bool `json:"needs_loss,omitempty"`
 	// Paused says that the organiser holds the run before Step, and Stopped that it has ended there.
 	Paused  bool `json:"paused"`
 	Stopped bool `json:"stopped"`

@@ -707,6 +707,8 @@ type Schedule struct {
 	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// The vectors are gradients, so peers report Measures.
 	Guarded bool `protobuf:"varint,210,opt,name=guarded,proto3" json:"guarded,omitempty"`
+	// The guard is to have a loss with every gradient.
+	NeedsLoss bool `protobuf:"varint,211,opt,name=needs_loss,json=needsLoss,proto3" json:"needs_loss,omitempty"`
 	// The set of chunks that have changed hands in this attempt.
 	MovedChunks []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
 	// Only in a large stage.
@@ -878,6 +880,13 @@ func (x *Schedule) GetBounds() *Bounds {
 func (x *Schedule) GetGuarded() bool {
 	if x != nil {
 		return x.Guarded
+	}
+	return false
+}
+
+func (x *Schedule) GetNeedsLoss() bool {
+	if x != nil {
+		return x.NeedsLoss
 	}
 	return false
 }
@@ -3371,7 +3380,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\x8f\t\n" +
+	"patienceMs\"\xaf\t\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3393,7 +3402,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bchanging\x18\xcf\x04 \x01(\bR\bchanging\x12\x17\n" +
 	"\x06sealed\x18\x9c\x04 \x01(\fR\x06sealed\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x19\n" +
-	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12!\n" +
+	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12\x1e\n" +
+	"\n" +
+	"needs_loss\x18\xd3\x01 \x01(\bR\tneedsLoss\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
 	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x12!\n" +
 	"\vaggregators\x18\xe6\x01 \x01(\rR\vaggregators\x12\"\n" +

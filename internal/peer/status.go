@@ -39,7 +39,7 @@ func (p *Peer) status() *trainer.Status {
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed()-int(s.Aggregators), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
-	status.Alignment, status.LearningRateFactor = s.Layout.Alignment(), s.LearningRateFactor
+	status.Alignment, status.LearningRateFactor, status.NeedsLoss = s.Layout.Alignment(), s.LearningRateFactor, s.NeedsLoss
 	mine, _ := s.Seat(p.credentials.ID)
 	status.Bits, status.ResultBits = s.Codings[mine].MeanBits(), view.WholeBits(s.ResultBits)
 	if p.member.IsPast(s.Step) {

@@ -39,6 +39,7 @@ class Status(Message):
     stopped: bool
     bits: float = 32  # a value, in this peer's upload. Only a run with a target has fewer.
     learning_rate_factor: float = 1.0  # the organiser's, for the local steps of `step`
+    needs_loss: bool = False  # with every gradient, for the run's guard
     archive: bool = False  # the script runs under `swarmweave archive`, where it only follows the run
 
 

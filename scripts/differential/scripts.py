@@ -112,12 +112,14 @@ def with_a_loop(script: Script) -> None:
         batches = list(itertools.islice(loader, draw.accumulation))
         tokens = sum(task.tokens(batch["labels"]) for batch in batches)
         optimizer.zero_grad()
+        mean_loss = 0.0
         for batch in batches:
             with task.autocast(draw):
                 loss = script.summed_loss(batch) / tokens
             scaler.scale(loss).backward()
+            mean_loss += loss.item()
         script.note_call(optimizer)
-        scaler.step(optimizer, weight=tokens)
+        scaler.step(optimizer, weight=tokens, loss=mean_loss)
         scaler.update()
     script.note_end()
 

@@ -47,9 +47,9 @@ class Swarmweave:
         )
         self.run_weights = self.optimizer.run_weights  # a peer's guess at the next ones must not be judged
 
-    def step(self):
+    def step(self, loss):
         """Says whether a step has ended, and gives each member's samples."""
-        before, receipt = self.optimizer.steps, self.optimizer.step()
+        before, receipt = self.optimizer.steps, self.optimizer.step(loss=loss)
         return self.optimizer.steps > before, receipt and {member.name: member.weight for member in receipt.members}
 
 
@@ -87,7 +87,7 @@ class Hivemind:
         )
         self.watched, self.run_weights = model[-1][-1].bias, contextlib.nullcontext
 
-    def step(self):
+    def step(self, loss):
         """It does not say whose samples have counted."""
         before = self.watched.detach().clone()
         self.optimizer.step()
@@ -107,9 +107,10 @@ def train(model, system, flags, record):
         due = time.monotonic() + batch_s
         inputs, labels = lm.batch(BATCH, flags.seed, flags.rank, number)
         model.zero_grad()
-        lm.loss(model(inputs), labels).backward()
+        loss = lm.loss(model(inputs), labels)
+        loss.backward()
         time.sleep(max(0, due - time.monotonic()))
-        stepped, counted = system.step()
+        stepped, counted = system.step(loss)
         at_s = time.monotonic() - began
         print(json.dumps({"at_s": at_s, "batch_s": batch_s, "stepped": stepped, "counted": counted}), file=record)
         if stepped and flags.rank == 0:

@@ -20,6 +20,9 @@ import (
 
 func (s *stage) isGuardOff() bool { return s.plan.GetControls().GetUnguarded() }
 
+// needsLoss is false in a pipeline, where only the last stage has a loss, and in a stage that has no majority to judge by.
+func (s *stage) needsLoss() bool { return !s.isGuardOff() && !s.isPipelined() && len(s.seats) >= 3 }
+
 // isGuarded is true if at least half of the hand-ins are gradients.
 func (s *stage) isGuarded() bool {
 	gradients := s.count(func(seat *seat) bool { return seat.handIn().GetTrains() })

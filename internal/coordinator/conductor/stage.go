@@ -381,7 +381,7 @@ func (s *stage) announce(now time.Time) {
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step, HasSiblings: s.settings.Stages > 1,
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(),
 		Edition: s.plan.Controls.GetEdition(), Changing: controls.IsChanging(s.plan.Controls),
-		LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
+		LearningRateFactor: s.plan.Controls.GetLearningRateFactor(), NeedsLoss: s.needsLoss(),
 		RunState:           s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),
 	}
 	s.share(func(all *shared) {

@@ -45,6 +45,7 @@ class DiLoCo(Wrapper):
     _taken: int  # local steps since the last outer one
     _scheduled: int  # the scheduler's steps
     _gathered: float  # their weight
+    _last_loss: float | None  # of those that had one
     _start: list[torch.Tensor]  # the weights that they began from
     _used: set[torch.Tensor]  # the weights that any of them had a gradient for
     _left: bytes  # the fingerprint of the weights as the last of them left them
@@ -75,8 +76,8 @@ class DiLoCo(Wrapper):
         overlap_until: int = 0,
         settings: Mapping[str, object] | None = None,
     ) -> None:
-        super().__init__(inner, scheduler, weight)
-        self._peer, self._local, self._local_steps = peer, Part(model, inner, scheduler), local_steps
+        super().__init__(peer, inner, scheduler, weight)
+        self._local, self._local_steps = Part(model, inner, scheduler), local_steps
         self._local.max_grad_norm = max_grad_norm
         shared = {id(parameter) for parameter in Part(model, outer).parameters().values()}
         if own := [name for name, parameter in self._local.parameters().items() if id(parameter) not in shared]:
@@ -196,11 +197,12 @@ class DiLoCo(Wrapper):
                 return None
         self._outer.part.local_factor = self._factor
         self._take_local_step(weight)
+        self._last_loss = self._last_loss if loss is None else loss
         # A peer that the swarm has left behind starts anew with the others, or it would be late in every step.
         if self._taken < self._local_steps and status.step <= self.next_step:
             return None
         self._go_back()
-        receipt = self._outer.step(weight=self._gathered, loss=loss)
+        receipt = self._outer._step(self._gathered, self._last_loss)
         self._set_out()
         return receipt
 
@@ -240,7 +242,7 @@ class DiLoCo(Wrapper):
 
     def _set_out(self) -> None:
         """Prepares the next local steps."""
-        self._taken, self._gathered, self._used = 0, 0.0, set()
+        self._taken, self._gathered, self._last_loss, self._used = 0, 0.0, None, set()
         self._start, self._is_out = [parameter.detach().clone() for parameter in self._weights], True
         self._left = seal.fingerprint(self._weights)
         torch.clear_autocast_cache()

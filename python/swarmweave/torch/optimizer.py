@@ -53,7 +53,7 @@ class Optimizer(Wrapper):
         overlap_until: int = 0,
         settings: Mapping[str, object] | None = None,
     ) -> None:
-        super().__init__(optimizer, scheduler, weight)
+        super().__init__(peer, optimizer, scheduler, weight)
         if (run := peer.check_recipe()).stages > 1:
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)

@@ -9,9 +9,15 @@ import torch
 
 from ..errors import BadInput, Error
 from ..messages import Receipt
+from ..peer import Peer
 from . import setups
 from .checkpoint import parameters_of
 from .replica import LATE_HOOK
+
+NO_LOSS = (
+    "the run's guard needs each gradient's loss, to tell a faulty trainer from one with other data: pass it, as in "
+    "step(loss=loss), or have the organiser turn the guard off with `swarmweave set --guard off`"
+)
 
 
 class Wrapper(torch.optim.Optimizer, abc.ABC):
@@ -21,12 +27,16 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
     loss: torch.Tensor | float | None = None
 
     def __init__(
-        self, optimizer: torch.optim.Optimizer, scheduler: torch.optim.lr_scheduler.LRScheduler | None, weight: float
+        self,
+        peer: Peer,
+        optimizer: torch.optim.Optimizer,
+        scheduler: torch.optim.lr_scheduler.LRScheduler | None,
+        weight: float,
     ) -> None:
         # The base class is not initialised: its groups, state and hooks are the wrapped optimizer's.
         if hasattr(optimizer, "gradient_state"):
             raise Error("wrap the optimizer first, and give the wrapper to accelerator.prepare")
-        self._wrapped, self.weight = optimizer, weight
+        self._peer, self._wrapped, self.weight = peer, optimizer, weight
         self.scheduler = scheduler and Schedule(self, scheduler)
 
     @property
@@ -75,25 +85,30 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
         weight: float | None = None,
         loss: torch.Tensor | float | None = None,
     ) -> Receipt | None:
-        """Takes a batch's gradients. `weight` is usually the batch's size, and `loss` is for `status` and the guard.
+        """Takes a batch's gradients. `weight` is usually the batch's size, and `loss` its mean, which the guard needs.
 
         Returns the receipt of the swarm's step that this has applied. That is None if there was none yet, as with a
         global batch, overlap or local steps. It is None too if the step did not commit with this peer in it: the peer
         was late or its gradient had a NaN, or the step aborted. That is logged, and the model is current all the same.
-        A closure is called once, to compute the gradients.
+        A closure is called once, to compute the gradients, and may return the loss.
         """
+        computed = None
         if closure is not None:
             if not callable(closure):
                 raise TypeError("give the weight by its name: step(weight=...)")
             with torch.enable_grad():
-                closure()
-        loss, self.loss = self.loss if loss is None else loss, None
+                computed = closure()
+            if not isinstance(computed, torch.Tensor | float):  # torch lets it return anything
+                computed = None
+        loss, self.loss = next((one for one in (loss, self.loss, computed) if one is not None), None), None
         mean_loss = None if loss is None else torch.as_tensor(loss).detach().float().mean().item()
         if not 0 <= (weight := float(self.weight if weight is None else weight)) < math.inf:  # before it is summed
             raise BadInput(f"the weight is {weight}: give a finite one, from 0 up")
         if vars(self).get("found_inf"):
             vars(self)["found_inf"] = False  # a scaler leaves it if this call raises
             return self._overflow()
+        if mean_loss is None and weight > 0 and self._peer.status().needs_loss:
+            raise Error(NO_LOSS)
         return self._step(weight, mean_loss)
 
     def zero_grad(self, set_to_none: bool = True) -> None:
