@@ -1155,8 +1155,10 @@ func (x *Drop) GetReserve() bool {
 type Scale struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Medians over a step's members.
-	Weight        float64 `protobuf:"fixed64,1,opt,name=weight,proto3" json:"weight,omitempty"`
-	Norm          float64 `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
+	Weight float64 `protobuf:"fixed64,1,opt,name=weight,proto3" json:"weight,omitempty"`
+	Norm   float64 `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
+	// Only until three members have borne the scale out: the least that its founders have lately had.
+	Lately        *Scale `protobuf:"bytes,560,opt,name=lately,proto3" json:"lately,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1205,13 @@ func (x *Scale) GetNorm() float64 {
 		return x.Norm
 	}
 	return 0
+}
+
+func (x *Scale) GetLately() *Scale {
+	if x != nil {
+		return x.Lately
+	}
+	return nil
 }
 
 // A Receipt is the one outcome of a stage's step.
@@ -2807,10 +2816,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0eREASON_REVOKED\x10(\x12\x17\n" +
 	"\x13REASON_WRONG_RECIPE\x102\x12\x15\n" +
 	"\x10REASON_SUSPENDED\x10\xd2\x01\x12\x13\n" +
-	"\x0eREASON_RESTING\x10\xd6\x03\"9\n" +
+	"\x0eREASON_RESTING\x10\xd6\x03\"h\n" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04normJ\x04\b\x03\x10\x04\"\xfd\x10\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12-\n" +
+	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xfd\x10\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3021,40 +3031,41 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	23, // 15: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	8,  // 16: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 17: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	24, // 18: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	10, // 19: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	10, // 20: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	11, // 21: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	24, // 22: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	25, // 23: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	7,  // 24: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	35, // 25: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	36, // 26: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	36, // 27: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 28: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	12, // 29: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	26, // 30: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	37, // 31: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 32: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	27, // 33: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	19, // 34: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	17, // 35: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	19, // 36: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	17, // 37: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	38, // 38: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	19, // 39: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	19, // 40: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	19, // 41: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	19, // 42: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	28, // 43: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	19, // 44: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	22, // 45: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 46: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 18: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
+	24, // 19: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	10, // 20: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	10, // 21: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	11, // 22: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	24, // 23: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	25, // 24: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	7,  // 25: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	35, // 26: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	36, // 27: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	36, // 28: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 29: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	12, // 30: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	26, // 31: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	37, // 32: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	14, // 33: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	27, // 34: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	19, // 35: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	17, // 36: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	19, // 37: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	17, // 38: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	38, // 39: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	19, // 40: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	19, // 41: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	19, // 42: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	19, // 43: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	28, // 44: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	19, // 45: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	22, // 46: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 47: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -1,11 +1,11 @@
 package admission_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestAnAbsurdGradientIsLeftOutBesideARefusedOne(t *testing.T) {
@@ -47,7 +47,6 @@ func TestALoneFirstStepDoesNotMakeAnAbsurdNormUsual(t *testing.T) {
 }
 
 func TestAFounderThatHasLongBeenAloneDoesNotMakeAnAbsurdNormUsual(t *testing.T) {
-	testkit.KnownBug(t, "a-lone-first-step-blunts-the-absurd-rule", "the absurd gradient counts")
 	switch got := joined(40, 1e8).Absurd(); {
 	case len(got) == 0:
 		t.Error("the absurd gradient counts")
@@ -85,7 +84,6 @@ func TestItTakesTwoToMakeAnAbsurdScaleUsual(t *testing.T) {
 }
 
 func TestALoneMembersTrueScaleBecomesUsual(t *testing.T) {
-	testkit.KnownBug(t, "a-lone-members-true-scale-stays-absurd", "the sound gradient is left out")
 	s := withNorms(1e-4)
 	for range 30 {
 		s = after(s, withNorms(1))
@@ -99,5 +97,54 @@ func TestALoneMembersTrueScaleBecomesUsual(t *testing.T) {
 	}
 	if s.Seats[0].Norm = 1e8; len(s.Absurd()) == 0 {
 		t.Error("an absurd gradient counts")
+	}
+}
+
+// history plays steps of members with these norms, and returns the seats that the last one leaves out. Earlier ones leave theirs out too.
+func history(steps ...[]float64) (absurd []int) {
+	var s admission.Stage
+	for i, norms := range steps {
+		next := withNorms(norms...)
+		for seat := range next.Seats {
+			next.Seats[seat].ID = uint64(seat)
+		}
+		if absurd = nil; i > 0 {
+			next = after(s, next)
+		}
+		for _, r := range next.Absurd() {
+			absurd, next.Seats[r.Seat].Drop = append(absurd, r.Seat), &pb.Drop{Reason: pb.Drop_REASON_BAD_INPUT}
+		}
+		s = next
+	}
+	return absurd
+}
+
+func TestAScaleIsSetAnewOnlyUntilThreeHaveBorneItOut(t *testing.T) {
+	type steps = [][]float64
+	times := func(count int, norms ...float64) steps { return slices.Repeat(steps{norms}, count) }
+	for name, c := range map[string]struct {
+		steps steps
+		want  []int
+	}{
+		"joiners come one by one":          {slices.Concat(times(40, 1e8), times(40, 1e8, 1), times(2, 1e8, 1, 1)), []int{0}},
+		"two founders are broken":          {slices.Concat(times(40, 1e8, 1e8), times(40, 1e8, 1e8, 1, 1), times(2, 1e8, 1e8, 1, 1, 1)), []int{0, 1}},
+		"a joiner is broken too":           {slices.Concat(times(40, 1e8), times(3, 1e8, 1e8, 1, 1, 1)), []int{0, 1}},
+		"the founder is away at first":     {slices.Concat(times(40, 1e8), times(1, 0, 1, 1, 1), times(1, 1e8, 1, 1, 1)), []int{0}},
+		"one of two is long alone":         {slices.Concat(times(5, 1, 1), times(40, 1e8), times(5, 1e8, 1)), []int{0}},
+		"one wild step of two":             {slices.Concat(times(5, 1, 1), times(1, 1e8, 1e8), times(1, 1e4, 1)), []int{0}},
+		"the founder has learnt by heart":  {slices.Concat(times(40, 1), times(1, 1e-6), times(3, 1), times(9, 1, 1e-6, 1e-6)), nil},
+		"three have once borne it out":     {slices.Concat(times(1, 1, 1, 1), times(40, 1), times(9, 1, 1e-6, 1e-6, 1e-6)), nil},
+		"zeros are no majority against it": {slices.Concat(times(40, 1), times(9, 1, 0, 0)), nil},
+	} {
+		if got := history(c.steps...); !slices.Equal(got, c.want) {
+			t.Errorf("%s: it leaves out %v, not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAStoredScaleStands(t *testing.T) {
+	s := withNorms(1e-6, 1e-6, 1e-6)
+	if s.Last = (&pb.Receipt{Scale: &pb.Scale{Weight: 1, Norm: 1}}); s.Scale().Norm != 1 {
+		t.Errorf("the scale is %v", s.Scale())
 	}
 }
