@@ -33,6 +33,7 @@ const (
 	Offence_OFFENCE_DIRECTION   Offence = 3
 	Offence_OFFENCE_MEANS       Offence = 4
 	Offence_OFFENCE_ACTIVATIONS Offence = 5
+	Offence_OFFENCE_ZEROS       Offence = 6
 )
 
 // Enum value maps for Offence.
@@ -44,6 +45,7 @@ var (
 		3: "OFFENCE_DIRECTION",
 		4: "OFFENCE_MEANS",
 		5: "OFFENCE_ACTIVATIONS",
+		6: "OFFENCE_ZEROS",
 	}
 	Offence_value = map[string]int32{
 		"OFFENCE_UNSPECIFIED": 0,
@@ -52,6 +54,7 @@ var (
 		"OFFENCE_DIRECTION":   3,
 		"OFFENCE_MEANS":       4,
 		"OFFENCE_ACTIVATIONS": 5,
+		"OFFENCE_ZEROS":       6,
 	}
 )
 
@@ -179,7 +182,10 @@ type Guard struct {
 	Forward  *Guard_Usual `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
 	Backward *Guard_Usual `protobuf:"bytes,6,opt,name=backward,proto3" json:"backward,omitempty"`
 	// And the usual weight of a microbatch, or 0.
-	PerMicrobatch float32 `protobuf:"fixed32,8,opt,name=per_microbatch,json=perMicrobatch,proto3" json:"per_microbatch,omitempty"`
+	PerMicrobatch float32      `protobuf:"fixed32,8,opt,name=per_microbatch,json=perMicrobatch,proto3" json:"per_microbatch,omitempty"`
+	Trend         *Guard_Trend `protobuf:"bytes,560,opt,name=trend,proto3" json:"trend,omitempty"`
+	// The last that this stage has found.
+	Harm          *Harm `protobuf:"bytes,561,opt,name=harm,proto3" json:"harm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +283,107 @@ func (x *Guard) GetPerMicrobatch() float32 {
 	return 0
 }
 
+func (x *Guard) GetTrend() *Guard_Trend {
+	if x != nil {
+		return x.Trend
+	}
+	return nil
+}
+
+func (x *Guard) GetHarm() *Harm {
+	if x != nil {
+		return x.Harm
+	}
+	return nil
+}
+
+// A Harm is a loss that has kept rising while suspects counted. The run pauses for it.
+type Harm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It was found in this step. The loss was last low in the good one, and has risen from the one figure to the other.
+	Step     uint64  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	GoodStep uint64  `protobuf:"varint,2,opt,name=good_step,json=goodStep,proto3" json:"good_step,omitempty"`
+	From     float32 `protobuf:"fixed32,3,opt,name=from,proto3" json:"from,omitempty"`
+	To       float32 `protobuf:"fixed32,4,opt,name=to,proto3" json:"to,omitempty"`
+	// The figures are norms, as the trainers tell no loss.
+	IsOfNorms     bool     `protobuf:"varint,5,opt,name=is_of_norms,json=isOfNorms,proto3" json:"is_of_norms,omitempty"`
+	Suspects      []uint64 `protobuf:"fixed64,6,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Harm) Reset() {
+	*x = Harm{}
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Harm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Harm) ProtoMessage() {}
+
+func (x *Harm) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Harm.ProtoReflect.Descriptor instead.
+func (*Harm) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Harm) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Harm) GetGoodStep() uint64 {
+	if x != nil {
+		return x.GoodStep
+	}
+	return 0
+}
+
+func (x *Harm) GetFrom() float32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Harm) GetTo() float32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Harm) GetIsOfNorms() bool {
+	if x != nil {
+		return x.IsOfNorms
+	}
+	return false
+}
+
+func (x *Harm) GetSuspects() []uint64 {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
 // A Sighting is what one peer of a pipeline has had from a neighbour in a step.
 type Sighting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +401,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +413,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +426,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sighting) GetId() uint64 {
@@ -379,7 +486,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +498,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +511,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Suspension) GetId() uint64 {
@@ -455,7 +562,7 @@ type Measures_Part struct {
 
 func (x *Measures_Part) Reset() {
 	*x = Measures_Part{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +574,7 @@ func (x *Measures_Part) String() string {
 func (*Measures_Part) ProtoMessage() {}
 
 func (x *Measures_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +623,7 @@ type Measures_Slice struct {
 
 func (x *Measures_Slice) Reset() {
 	*x = Measures_Slice{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +635,7 @@ func (x *Measures_Slice) String() string {
 func (*Measures_Slice) ProtoMessage() {}
 
 func (x *Measures_Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,9 +675,21 @@ type Guard_Record struct {
 	// The logarithms of its usual size in those, and of its usual norm.
 	LogSize float32  `protobuf:"fixed32,11,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	LogNorm *float32 `protobuf:"fixed32,428,opt,name=log_norm,json=logNorm,proto3,oneof" json:"log_norm,omitempty"`
-	// The steps in a row in which its weight or size has been odd, though no alarm, and the first of them.
+	// The steps in which its weight or size has been odd, though no alarm, less the sound ones since, and the first of them.
 	OddSteps     uint32 `protobuf:"varint,426,opt,name=odd_steps,json=oddSteps,proto3" json:"odd_steps,omitempty"`
 	OddSinceStep uint64 `protobuf:"varint,427,opt,name=odd_since_step,json=oddSinceStep,proto3" json:"odd_since_step,omitempty"`
+	// What it is named for, by those steps.
+	Oddity Offence `protobuf:"varint,560,opt,name=oddity,proto3,enum=swarmweave.v1.Offence" json:"oddity,omitempty"`
+	// It is named for its direction, by the evidence below.
+	Opposes bool `protobuf:"varint,561,opt,name=opposes,proto3" json:"opposes,omitempty"`
+	// If it is a suspect: the last step in which it had a seat.
+	SeatedStep uint64 `protobuf:"varint,562,opt,name=seated_step,json=seatedStep,proto3" json:"seated_step,omitempty"`
+	// A running mean of the logarithm of how much more energy it has than its weight explains.
+	Surplus float32 `protobuf:"fixed32,563,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	// A running mean of its loss, and what that was when the stage's began to rise.
+	Loss       *float32    `protobuf:"fixed32,564,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	LossBefore *float32    `protobuf:"fixed32,565,opt,name=loss_before,json=lossBefore,proto3,oneof" json:"loss_before,omitempty"`
+	Leap       *Guard_Leap `protobuf:"bytes,566,opt,name=leap,proto3" json:"leap,omitempty"`
 	// Running means of its agreement and of that figure's square, and how many steps they have had.
 	Agreement        float32 `protobuf:"fixed32,4,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	AgreementSquared float32 `protobuf:"fixed32,5,opt,name=agreement_squared,json=agreementSquared,proto3" json:"agreement_squared,omitempty"`
@@ -593,7 +712,7 @@ type Guard_Record struct {
 
 func (x *Guard_Record) Reset() {
 	*x = Guard_Record{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +724,7 @@ func (x *Guard_Record) String() string {
 func (*Guard_Record) ProtoMessage() {}
 
 func (x *Guard_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,6 +787,55 @@ func (x *Guard_Record) GetOddSinceStep() uint64 {
 		return x.OddSinceStep
 	}
 	return 0
+}
+
+func (x *Guard_Record) GetOddity() Offence {
+	if x != nil {
+		return x.Oddity
+	}
+	return Offence_OFFENCE_UNSPECIFIED
+}
+
+func (x *Guard_Record) GetOpposes() bool {
+	if x != nil {
+		return x.Opposes
+	}
+	return false
+}
+
+func (x *Guard_Record) GetSeatedStep() uint64 {
+	if x != nil {
+		return x.SeatedStep
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetSurplus() float32 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetLoss() float32 {
+	if x != nil && x.Loss != nil {
+		return *x.Loss
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetLossBefore() float32 {
+	if x != nil && x.LossBefore != nil {
+		return *x.LossBefore
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetLeap() *Guard_Leap {
+	if x != nil {
+		return x.Leap
+	}
+	return nil
 }
 
 func (x *Guard_Record) GetAgreement() float32 {
@@ -747,6 +915,59 @@ func (x *Guard_Record) GetEvidenceStep() uint64 {
 	return 0
 }
 
+// A Leap is a spell of large gradients that have all counted: a running mean of its losses in those steps, and their least.
+type Guard_Leap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeanLoss      float32                `protobuf:"fixed32,1,opt,name=mean_loss,json=meanLoss,proto3" json:"mean_loss,omitempty"`
+	LeastLoss     float32                `protobuf:"fixed32,2,opt,name=least_loss,json=leastLoss,proto3" json:"least_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guard_Leap) Reset() {
+	*x = Guard_Leap{}
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guard_Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guard_Leap) ProtoMessage() {}
+
+func (x *Guard_Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guard_Leap.ProtoReflect.Descriptor instead.
+func (*Guard_Leap) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *Guard_Leap) GetMeanLoss() float32 {
+	if x != nil {
+		return x.MeanLoss
+	}
+	return 0
+}
+
+func (x *Guard_Leap) GetLeastLoss() float32 {
+	if x != nil {
+		return x.LeastLoss
+	}
+	return 0
+}
+
 type Guard_Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -757,7 +978,7 @@ type Guard_Cause struct {
 
 func (x *Guard_Cause) Reset() {
 	*x = Guard_Cause{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +990,7 @@ func (x *Guard_Cause) String() string {
 func (*Guard_Cause) ProtoMessage() {}
 
 func (x *Guard_Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +1003,7 @@ func (x *Guard_Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Cause.ProtoReflect.Descriptor instead.
 func (*Guard_Cause) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 1}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *Guard_Cause) GetId() uint64 {
@@ -815,7 +1036,7 @@ type Guard_Usual struct {
 
 func (x *Guard_Usual) Reset() {
 	*x = Guard_Usual{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1048,7 @@ func (x *Guard_Usual) String() string {
 func (*Guard_Usual) ProtoMessage() {}
 
 func (x *Guard_Usual) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1061,7 @@ func (x *Guard_Usual) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Usual.ProtoReflect.Descriptor instead.
 func (*Guard_Usual) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 2}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *Guard_Usual) GetLogSize() float32 {
@@ -890,7 +1111,7 @@ type Guard_Complaint struct {
 
 func (x *Guard_Complaint) Reset() {
 	*x = Guard_Complaint{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1123,7 @@ func (x *Guard_Complaint) String() string {
 func (*Guard_Complaint) ProtoMessage() {}
 
 func (x *Guard_Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1136,7 @@ func (x *Guard_Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Complaint.ProtoReflect.Descriptor instead.
 func (*Guard_Complaint) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 3}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *Guard_Complaint) GetSender() uint64 {
@@ -939,6 +1160,135 @@ func (x *Guard_Complaint) GetStep() uint64 {
 	return 0
 }
 
+// A Trend follows the median of the members' losses, in blocks of a few steps.
+type Guard_Trend struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Edition uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	// Its members tell no loss, so it follows their norms.
+	IsOfNorms bool `protobuf:"varint,2,opt,name=is_of_norms,json=isOfNorms,proto3" json:"is_of_norms,omitempty"`
+	// The last step's value, and a running mean of how far one is from the next.
+	Last  float32 `protobuf:"fixed32,3,opt,name=last,proto3" json:"last,omitempty"`
+	Noise float32 `protobuf:"fixed32,4,opt,name=noise,proto3" json:"noise,omitempty"`
+	Steps uint32  `protobuf:"varint,5,opt,name=steps,proto3" json:"steps,omitempty"`
+	// The sum of the open block.
+	Block float32 `protobuf:"fixed32,6,opt,name=block,proto3" json:"block,omitempty"`
+	// The block from which it has risen, with its last step. Then the same of the last of so many rises since.
+	Low           float32 `protobuf:"fixed32,7,opt,name=low,proto3" json:"low,omitempty"`
+	LowStep       uint64  `protobuf:"varint,8,opt,name=low_step,json=lowStep,proto3" json:"low_step,omitempty"`
+	High          float32 `protobuf:"fixed32,9,opt,name=high,proto3" json:"high,omitempty"`
+	HighStep      uint64  `protobuf:"varint,10,opt,name=high_step,json=highStep,proto3" json:"high_step,omitempty"`
+	Rises         uint32  `protobuf:"varint,11,opt,name=rises,proto3" json:"rises,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guard_Trend) Reset() {
+	*x = Guard_Trend{}
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guard_Trend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guard_Trend) ProtoMessage() {}
+
+func (x *Guard_Trend) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guard_Trend.ProtoReflect.Descriptor instead.
+func (*Guard_Trend) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 5}
+}
+
+func (x *Guard_Trend) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetIsOfNorms() bool {
+	if x != nil {
+		return x.IsOfNorms
+	}
+	return false
+}
+
+func (x *Guard_Trend) GetLast() float32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetNoise() float32 {
+	if x != nil {
+		return x.Noise
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetBlock() float32 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetLow() float32 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetLowStep() uint64 {
+	if x != nil {
+		return x.LowStep
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetHigh() float32 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetHighStep() uint64 {
+	if x != nil {
+		return x.HighStep
+	}
+	return 0
+}
+
+func (x *Guard_Trend) GetRises() uint32 {
+	if x != nil {
+		return x.Rises
+	}
+	return 0
+}
+
 var File_swarmweave_v1_guard_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_guard_proto_rawDesc = "" +
@@ -958,8 +1308,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xdc\n" +
-	"\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\x9e\x10\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -969,7 +1318,9 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\boutliers\x18\a \x01(\x02R\boutliers\x124\n" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
-	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x1a\xe4\x04\n" +
+	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x121\n" +
+	"\x05trend\x18\xb0\x04 \x01(\v2\x1a.swarmweave.v1.Guard.TrendR\x05trend\x12(\n" +
+	"\x04harm\x18\xb1\x04 \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x1a\xf7\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -977,7 +1328,16 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\blog_size\x18\v \x01(\x02R\alogSize\x12\x1f\n" +
 	"\blog_norm\x18\xac\x03 \x01(\x02H\x00R\alogNorm\x88\x01\x01\x12\x1c\n" +
 	"\todd_steps\x18\xaa\x03 \x01(\rR\boddSteps\x12%\n" +
-	"\x0eodd_since_step\x18\xab\x03 \x01(\x04R\foddSinceStep\x12\x1c\n" +
+	"\x0eodd_since_step\x18\xab\x03 \x01(\x04R\foddSinceStep\x12/\n" +
+	"\x06oddity\x18\xb0\x04 \x01(\x0e2\x16.swarmweave.v1.OffenceR\x06oddity\x12\x19\n" +
+	"\aopposes\x18\xb1\x04 \x01(\bR\aopposes\x12 \n" +
+	"\vseated_step\x18\xb2\x04 \x01(\x04R\n" +
+	"seatedStep\x12\x19\n" +
+	"\asurplus\x18\xb3\x04 \x01(\x02R\asurplus\x12\x18\n" +
+	"\x04loss\x18\xb4\x04 \x01(\x02H\x01R\x04loss\x88\x01\x01\x12%\n" +
+	"\vloss_before\x18\xb5\x04 \x01(\x02H\x02R\n" +
+	"lossBefore\x88\x01\x01\x12.\n" +
+	"\x04leap\x18\xb6\x04 \x01(\v2\x19.swarmweave.v1.Guard.LeapR\x04leap\x12\x1c\n" +
 	"\tagreement\x18\x04 \x01(\x02R\tagreement\x12+\n" +
 	"\x11agreement_squared\x18\x05 \x01(\x02R\x10agreementSquared\x12\x1a\n" +
 	"\bmeasured\x18\x06 \x01(\rR\bmeasured\x12\x16\n" +
@@ -992,7 +1352,13 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x12\x1b\n" +
 	"\bevidence\x18\xa8\x03 \x01(\x02R\bevidence\x12$\n" +
 	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepB\v\n" +
-	"\t_log_normJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
+	"\t_log_normB\a\n" +
+	"\x05_lossB\x0e\n" +
+	"\f_loss_beforeJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1aB\n" +
+	"\x04Leap\x12\x1b\n" +
+	"\tmean_loss\x18\x01 \x01(\x02R\bmeanLoss\x12\x1d\n" +
+	"\n" +
+	"least_loss\x18\x02 \x01(\x02R\tleastLoss\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acharges\x18\x02 \x01(\rR\acharges\x1a\xaa\x01\n" +
@@ -1007,8 +1373,28 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\tComplaint\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\x06R\awitness\x12\x12\n" +
-	"\x04step\x18\x03 \x01(\x04R\x04stepB\x10\n" +
-	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\xbf\x01\n" +
+	"\x04step\x18\x03 \x01(\x04R\x04step\x1a\x8b\x02\n" +
+	"\x05Trend\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1e\n" +
+	"\vis_of_norms\x18\x02 \x01(\bR\tisOfNorms\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x02R\x04last\x12\x14\n" +
+	"\x05noise\x18\x04 \x01(\x02R\x05noise\x12\x14\n" +
+	"\x05steps\x18\x05 \x01(\rR\x05steps\x12\x14\n" +
+	"\x05block\x18\x06 \x01(\x02R\x05block\x12\x10\n" +
+	"\x03low\x18\a \x01(\x02R\x03low\x12\x19\n" +
+	"\blow_step\x18\b \x01(\x04R\alowStep\x12\x12\n" +
+	"\x04high\x18\t \x01(\x02R\x04high\x12\x1b\n" +
+	"\thigh_step\x18\n" +
+	" \x01(\x04R\bhighStep\x12\x14\n" +
+	"\x05rises\x18\v \x01(\rR\x05risesB\x10\n" +
+	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\x97\x01\n" +
+	"\x04Harm\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1b\n" +
+	"\tgood_step\x18\x02 \x01(\x04R\bgoodStep\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x02R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x02R\x02to\x12\x1e\n" +
+	"\vis_of_norms\x18\x05 \x01(\bR\tisOfNorms\x12\x1a\n" +
+	"\bsuspects\x18\x06 \x03(\x06R\bsuspects\"\xbf\x01\n" +
 	"\bSighting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bbackward\x18\x02 \x01(\bR\bbackward\x12\"\n" +
@@ -1023,14 +1409,15 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\x04step\x18\x03 \x01(\x04R\x04step\x120\n" +
 	"\aoffence\x18\x04 \x01(\x0e2\x16.swarmweave.v1.OffenceR\aoffence\x12\x1d\n" +
 	"\n" +
-	"since_step\x18\x05 \x01(\x04R\tsinceStep*\x8b\x01\n" +
+	"since_step\x18\x05 \x01(\x04R\tsinceStep*\x9e\x01\n" +
 	"\aOffence\x12\x17\n" +
 	"\x13OFFENCE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fOFFENCE_SIZE\x10\x01\x12\x12\n" +
 	"\x0eOFFENCE_WEIGHT\x10\x02\x12\x15\n" +
 	"\x11OFFENCE_DIRECTION\x10\x03\x12\x11\n" +
 	"\rOFFENCE_MEANS\x10\x04\x12\x17\n" +
-	"\x13OFFENCE_ACTIVATIONS\x10\x05B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x13OFFENCE_ACTIVATIONS\x10\x05\x12\x11\n" +
+	"\rOFFENCE_ZEROS\x10\x06B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_guard_proto_rawDescOnce sync.Once
@@ -1045,38 +1432,45 @@ func file_swarmweave_v1_guard_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_guard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_swarmweave_v1_guard_proto_goTypes = []any{
 	(Offence)(0),            // 0: swarmweave.v1.Offence
 	(*Measures)(nil),        // 1: swarmweave.v1.Measures
 	(*Guard)(nil),           // 2: swarmweave.v1.Guard
-	(*Sighting)(nil),        // 3: swarmweave.v1.Sighting
-	(*Suspension)(nil),      // 4: swarmweave.v1.Suspension
-	(*Measures_Part)(nil),   // 5: swarmweave.v1.Measures.Part
-	(*Measures_Slice)(nil),  // 6: swarmweave.v1.Measures.Slice
-	(*Guard_Record)(nil),    // 7: swarmweave.v1.Guard.Record
-	(*Guard_Cause)(nil),     // 8: swarmweave.v1.Guard.Cause
-	(*Guard_Usual)(nil),     // 9: swarmweave.v1.Guard.Usual
-	(*Guard_Complaint)(nil), // 10: swarmweave.v1.Guard.Complaint
+	(*Harm)(nil),            // 3: swarmweave.v1.Harm
+	(*Sighting)(nil),        // 4: swarmweave.v1.Sighting
+	(*Suspension)(nil),      // 5: swarmweave.v1.Suspension
+	(*Measures_Part)(nil),   // 6: swarmweave.v1.Measures.Part
+	(*Measures_Slice)(nil),  // 7: swarmweave.v1.Measures.Slice
+	(*Guard_Record)(nil),    // 8: swarmweave.v1.Guard.Record
+	(*Guard_Leap)(nil),      // 9: swarmweave.v1.Guard.Leap
+	(*Guard_Cause)(nil),     // 10: swarmweave.v1.Guard.Cause
+	(*Guard_Usual)(nil),     // 11: swarmweave.v1.Guard.Usual
+	(*Guard_Complaint)(nil), // 12: swarmweave.v1.Guard.Complaint
+	(*Guard_Trend)(nil),     // 13: swarmweave.v1.Guard.Trend
 }
 var file_swarmweave_v1_guard_proto_depIdxs = []int32{
-	5,  // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
-	6,  // 1: swarmweave.v1.Measures.slices:type_name -> swarmweave.v1.Measures.Slice
-	6,  // 2: swarmweave.v1.Measures.moved_slices:type_name -> swarmweave.v1.Measures.Slice
-	7,  // 3: swarmweave.v1.Guard.records:type_name -> swarmweave.v1.Guard.Record
-	4,  // 4: swarmweave.v1.Guard.suspensions:type_name -> swarmweave.v1.Suspension
-	9,  // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
-	9,  // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
-	9,  // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
-	0,  // 8: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
-	0,  // 9: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
-	8,  // 10: swarmweave.v1.Guard.Record.causes:type_name -> swarmweave.v1.Guard.Cause
-	10, // 11: swarmweave.v1.Guard.Usual.complaints:type_name -> swarmweave.v1.Guard.Complaint
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
+	7,  // 1: swarmweave.v1.Measures.slices:type_name -> swarmweave.v1.Measures.Slice
+	7,  // 2: swarmweave.v1.Measures.moved_slices:type_name -> swarmweave.v1.Measures.Slice
+	8,  // 3: swarmweave.v1.Guard.records:type_name -> swarmweave.v1.Guard.Record
+	5,  // 4: swarmweave.v1.Guard.suspensions:type_name -> swarmweave.v1.Suspension
+	11, // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
+	11, // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
+	11, // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
+	13, // 8: swarmweave.v1.Guard.trend:type_name -> swarmweave.v1.Guard.Trend
+	3,  // 9: swarmweave.v1.Guard.harm:type_name -> swarmweave.v1.Harm
+	0,  // 10: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
+	0,  // 11: swarmweave.v1.Guard.Record.oddity:type_name -> swarmweave.v1.Offence
+	9,  // 12: swarmweave.v1.Guard.Record.leap:type_name -> swarmweave.v1.Guard.Leap
+	0,  // 13: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
+	10, // 14: swarmweave.v1.Guard.Record.causes:type_name -> swarmweave.v1.Guard.Cause
+	12, // 15: swarmweave.v1.Guard.Usual.complaints:type_name -> swarmweave.v1.Guard.Complaint
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_guard_proto_init() }
@@ -1085,15 +1479,15 @@ func file_swarmweave_v1_guard_proto_init() {
 		return
 	}
 	file_swarmweave_v1_guard_proto_msgTypes[1].OneofWrappers = []any{}
-	file_swarmweave_v1_guard_proto_msgTypes[4].OneofWrappers = []any{}
-	file_swarmweave_v1_guard_proto_msgTypes[6].OneofWrappers = []any{}
+	file_swarmweave_v1_guard_proto_msgTypes[5].OneofWrappers = []any{}
+	file_swarmweave_v1_guard_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_guard_proto_rawDesc), len(file_swarmweave_v1_guard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

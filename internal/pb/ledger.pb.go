@@ -690,6 +690,9 @@ type Controls struct {
 	Unguarded bool `protobuf:"varint,210,opt,name=unguarded,proto3" json:"unguarded,omitempty"`
 	// The suspensions that the organiser has lifted, with only their IDs and steps. They wait for no plan.
 	Reinstated []*Suspension `protobuf:"bytes,211,rep,name=reinstated,proto3" json:"reinstated,omitempty"`
+	// The last for which the guard has paused the run, and whether the organiser has yet to resume it.
+	Harm             *Harm `protobuf:"bytes,560,opt,name=harm,proto3" json:"harm,omitempty"`
+	IsHarmUnanswered bool  `protobuf:"varint,561,opt,name=is_harm_unanswered,json=isHarmUnanswered,proto3" json:"is_harm_unanswered,omitempty"`
 	// The organiser's word that stalled stages may roll back. Unlike the rest, it waits for no plan.
 	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
 	// By stage: the last backup ends at one of these steps, so archives keep the way to them. It waits for no plan either.
@@ -789,6 +792,20 @@ func (x *Controls) GetReinstated() []*Suspension {
 		return x.Reinstated
 	}
 	return nil
+}
+
+func (x *Controls) GetHarm() *Harm {
+	if x != nil {
+		return x.Harm
+	}
+	return nil
+}
+
+func (x *Controls) GetIsHarmUnanswered() bool {
+	if x != nil {
+		return x.IsHarmUnanswered
+	}
+	return false
 }
 
 func (x *Controls) GetWaivers() []*Waiver {
@@ -2740,7 +2757,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
 	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\x12\x0f\n" +
 	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\x12&\n" +
-	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\xc8\a\n" +
+	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\xa1\b\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2750,7 +2767,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\tunguarded\x18\xd2\x01 \x01(\bR\tunguarded\x12:\n" +
 	"\n" +
 	"reinstated\x18\xd3\x01 \x03(\v2\x19.swarmweave.v1.SuspensionR\n" +
-	"reinstated\x12/\n" +
+	"reinstated\x12(\n" +
+	"\x04harm\x18\xb0\x04 \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x12-\n" +
+	"\x12is_harm_unanswered\x18\xb1\x04 \x01(\bR\x10isHarmUnanswered\x12/\n" +
 	"\awaivers\x18\x05 \x03(\v2\x15.swarmweave.v1.WaiverR\awaivers\x120\n" +
 	"\tbacked_up\x18\n" +
 	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
@@ -3004,13 +3023,14 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*WeightsFile)(nil),    // 29: swarmweave.v1.WeightsFile
 	(*Pipeline)(nil),       // 30: swarmweave.v1.Pipeline
 	(*Suspension)(nil),     // 31: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 32: swarmweave.v1.Waiver
-	(*Span)(nil),           // 33: swarmweave.v1.Span
-	(*Verdict)(nil),        // 34: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 35: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 36: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 37: swarmweave.v1.Guard
-	(*Mark)(nil),           // 38: swarmweave.v1.Mark
+	(*Harm)(nil),           // 32: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 33: swarmweave.v1.Waiver
+	(*Span)(nil),           // 34: swarmweave.v1.Span
+	(*Verdict)(nil),        // 35: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 36: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 37: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 38: swarmweave.v1.Guard
+	(*Mark)(nil),           // 39: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	29, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -3019,53 +3039,54 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
 	31, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	32, // 6: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	33, // 7: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	33, // 8: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	33, // 9: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	34, // 10: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
-	7,  // 11: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
-	7,  // 12: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
-	7,  // 13: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
-	0,  // 14: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	23, // 15: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	8,  // 16: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	2,  // 17: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	12, // 18: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	24, // 19: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	10, // 20: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	10, // 21: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	11, // 22: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	24, // 23: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	25, // 24: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	7,  // 25: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	35, // 26: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	36, // 27: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	36, // 28: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 29: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	12, // 30: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	26, // 31: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	37, // 32: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 33: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	27, // 34: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	19, // 35: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	17, // 36: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	19, // 37: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	17, // 38: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	38, // 39: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	19, // 40: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	19, // 41: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	19, // 42: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	19, // 43: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	28, // 44: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	19, // 45: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	22, // 46: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 47: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	32, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	33, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	34, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	34, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	34, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	35, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	7,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
+	7,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
+	7,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
+	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
+	23, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	8,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	12, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
+	24, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	10, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	10, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	11, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	24, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	25, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	7,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	36, // 27: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	37, // 28: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	37, // 29: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 30: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	12, // 31: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	26, // 32: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	38, // 33: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	14, // 34: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	27, // 35: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	19, // 36: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	17, // 37: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	19, // 38: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	17, // 39: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	39, // 40: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	19, // 41: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	19, // 42: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	19, // 43: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	19, // 44: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	28, // 45: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	19, // 46: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	22, // 47: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 48: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -14,6 +14,8 @@ import (
 const (
 	// A mean agreement that is nearer to 0 is chance, however steady.
 	leastAgreement = 0.01
+	// One that is lower than minus this opposes the rest. Less will do, if its member's has never been much.
+	opposed = 0.05
 	// So much evidence names a suspect.
 	tellingEvidence = 12
 )
@@ -49,7 +51,6 @@ func agreements(peers []Peer) []*float32 {
 // isReversed tells a large gradient from an honest spike. It opposes the rest by far more than chance has made its member's.
 // Straight after an alarm, half of that will do.
 func isReversed(record *pb.Guard_Record, agreement *float32) bool {
-	const opposed = 0.05 // or less, if its agreement has never been much
 	deviations, measured := 4.0, uint32(memorySteps/2)
 	if record.GetAlarms() > freshAlarm {
 		deviations, measured = deviations/2, measured/2
@@ -75,29 +76,33 @@ func steadiness(record *pb.Guard_Record) float64 {
 	return float64(record.Agreement) / math.Sqrt(float64(record.AgreementSquared))
 }
 
-// noteEvidence is Page's CUSUM test, of whether a member's agreement is the opposite of its stage's. A running mean must first
-// forget the steps before the turn, and a pipeline's member is not measured in all.
-func (s *Step) noteEvidence(records []*pb.Guard_Record, agreed []*float32) {
+// noteEvidence is Page's CUSUM test, of whether a member's agreement is below zero, which that of members with the same data never is.
+// It is held against the stage's. That shows little in a small stage, as the one member's gradient spoils all the others' agreements,
+// so the member's own steadiness says how far below zero to look. A running mean alone would first have to forget the steps before the turn.
+func (s *Step) noteEvidence(peers []Peer, records []*pb.Guard_Record, agreed []*float32) {
 	const mostSteady, mostDeviations = 0.7, 3 // or one step could be enough
 	var all []float64
+	before := make([]float64, len(records))
 	for seat, record := range records {
-		if agreed[seat] != nil {
+		if before[seat] = steadiness(record); agreed[seat] != nil {
 			noteAgreement(record, float64(*agreed[seat]))
 		}
-		if record.Measured > 0 {
+		if record.Measured > 0 || peers[seat].contributes() {
 			all = append(all, steadiness(record))
 		}
 	}
-	usual := max(0, min(median(all), mostSteady))
+	right := max(0, min(median(all), mostSteady))
 	for seat, record := range records {
 		if len(all) < 3 || agreed[seat] == nil || record.AgreementSquared == 0 {
 			continue
 		}
+		wrong := -max(right, min(-before[seat], mostSteady))
 		own := max(-mostDeviations, min(float64(*agreed[seat])/math.Sqrt(float64(record.AgreementSquared)), mostDeviations))
-		evidence := float64(record.Evidence) - 2*own*usual/(1-usual*usual)
+		evidence := float64(record.Evidence) + (wrong-right)*(own-(wrong+right)/2)/(1-right*right)
 		record.Evidence, record.EvidenceStep = float32(min(evidence, 1.5*tellingEvidence)), cmp.Or(record.EvidenceStep, s.number)
 		if evidence <= 0 {
 			record.Evidence, record.EvidenceStep = 0, 0
 		}
+		record.Opposes = evidence >= tellingEvidence || (record.Opposes && evidence > 0)
 	}
 }

@@ -2,10 +2,11 @@
 //
 // A gradient counts whole or not at all, so that an honest run makes the steps of one process. Within a step, one that is large for
 // its stage raises an alarm, and a wild one is also left out. A result that its members do not bear out is made again by other owners.
-// Across steps, alarms add up, and a key with too many is suspended. What honest work can look like only names a suspect.
+// Across steps, alarms add up, and a key with too many is suspended. What honest work can look like only names a suspect,
+// and the run pauses if the loss then keeps rising.
 //
 // Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
-// is in its receipt. Journals 117, 118, 151, 152 and 335 have the trials behind the figures.
+// is in its receipt. Journals 117, 118, 151, 152, 335 and 560 have the trials behind the figures.
 package guard
 
 import (
@@ -72,13 +73,16 @@ type accusation struct {
 	causes                []uint64
 }
 
-// Of is what a stage goes on with after a receipt, which may be nil. The model that a rollback returns to has other sizes.
+// Of is what a stage goes on with after a receipt, which may be nil. The model that a rollback returns to has other sizes and losses.
 // Aborts in a row may mean that honest activations are refused, and only a commit could correct their usual size.
 func Of(receipt *pb.Receipt) *pb.Guard {
 	g := receipt.GetGuard()
 	if g != nil && (receipt.Rollback() != nil || (receipt.Aborts() > 1 && receipt.Microbatches > 0)) {
 		g = pb.ShallowCopy(g)
 		g.Forward, g.Backward, g.Weight = nil, nil, 0
+		if receipt.Rollback() != nil {
+			g.Trend = nil
+		}
 	}
 	return g
 }
@@ -101,7 +105,7 @@ func New(number uint64, last *pb.Guard) *Step {
 func (s *Step) Adopt(record *pb.Guard_Record) {
 	if (record.AlarmStep > 0 || IsSuspect(record)) && s.records[record.Id] == nil {
 		record = pb.ShallowCopy(record)
-		record.Steps, record.Weight, record.LogSize, record.LogNorm = 0, 0, 0, nil
+		record.Steps, record.Weight, record.LogSize, record.LogNorm, record.Loss = 0, 0, 0, nil, nil
 		s.records[record.Id] = record
 	}
 }

@@ -2,7 +2,6 @@ package guard
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
@@ -21,8 +20,6 @@ const (
 	mostSuspensions = 256
 	// A heavy member's size may be as little as this of the most that is usual for its weight.
 	leastSize = 1.0 / 3
-	// So many odd weights or sizes in a row name a suspect.
-	tellingOddSteps = 3
 )
 
 // An Outcome is what a step's receipt has to say.
@@ -33,6 +30,14 @@ type Outcome struct {
 	Lifted func(*pb.Suspension) bool
 	// Moved has the keys whose records another stage has adopted.
 	Moved map[uint64]bool
+	// Revoked keys are no suspects any more.
+	Revoked map[uint64]bool
+	// Elsewhere has the other stages' guards after their last steps.
+	Elsewhere []*pb.Guard
+	// Edition is the number of the step's. Another may have other data, and so another loss.
+	Edition uint64
+	// Misweighed has the seats that are blamed for the stages' unequal weights, each with the other keys that may be the cause.
+	Misweighed map[int][]uint64
 }
 
 // A Measure is what a receipt shows of a member.
@@ -48,36 +53,45 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	next.Gradients, next.Weight = w.standardAfter(s.last, peers)
 	next.Outliers, next.PerMicrobatch = w.outliersAfter(s.last), cmp.Or(float32(w.perMicrobatch), s.last.GetPerMicrobatch())
 	next.PeakLogNorm = w.peakAfter(s.last)
-	offences, causes := s.offences(peers, w, outcome.Digest, next)
+	offences, causes := s.offences(peers, w, outcome, next)
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
 		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
 		if records[seat], measures[seat].Agreement = record, agreed[seat]; found.hasSize && w.hasStandard {
 			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
 		}
-		if offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
+		counts := p.contributes() && outcome.Digest != nil
+		if counts || offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
+			noteLeap(record, p, found, agreed[seat])
+		}
+		switch {
+		case offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED:
 			s.alarm(record, offences[seat])
 			record.Alarms++
 			charge(record, causes[seat])
 			agreed[seat] = nil // or a reversal would become usual
-		} else if p.contributes() && outcome.Digest != nil && !w.isUnwitnessed && !s.isUncleared(next, p) {
-			s.noteOddity(record, found.isOdd)
+		case !counts:
+		case found.isLearnt, found.oddity == pb.Offence_OFFENCE_ZEROS:
+			s.noteOddity(record, found.oddity)
+		case !w.isUnwitnessed && !s.isUncleared(next, p):
+			s.noteOddity(record, found.oddity)
 			noteSound(record, p.Weight, found)
 		}
 	}
-	s.noteEvidence(records, agreed)
+	s.noteEvidence(peers, records, agreed)
+	s.noteHarm(next, peers, records, outcome)
 	next.Suspensions = slices.DeleteFunc(slices.Clone(s.last.GetSuspensions()), outcome.Lifted)
 	for seat, record := range records {
 		s.settle(next, peers[seat], record)
 	}
 	next.Suspensions = next.Suspensions[max(0, len(next.Suspensions)-mostSuspensions):]
-	next.Records = append(next.Records, s.absentSuspects(peers, outcome.Moved)...)
+	next.Records = append(next.Records, s.absentSuspects(peers, outcome)...)
 	return next, measures
 }
 
 // offences are by seat, as are the other keys that may have caused them.
 // It notes in the next guard what the stage now passes on as a rule.
-func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) (offences []pb.Offence, causes [][]uint64) {
+func (s *Step) offences(peers []Peer, w weighing, outcome Outcome, next *pb.Guard) (offences []pb.Offence, causes [][]uint64) {
 	offences, causes = make([]pb.Offence, len(peers)), make([][]uint64, len(peers))
 	counting := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() }))
 	for seat, found := range w.members {
@@ -96,8 +110,11 @@ func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard)
 		takeComplaint(next.Forward, peers[wild.seat].ID) // or one spike that goes both ways could raise two alarms
 		takeComplaint(next.Backward, peers[wild.seat].ID)
 	}
+	for seat, others := range outcome.Misweighed {
+		offences[seat], causes[seat] = pb.Offence_OFFENCE_WEIGHT, others
+	}
 	for _, a := range s.accused {
-		if a.isAnswerable && digest != nil && vector.Digest(digest) != a.digest {
+		if a.isAnswerable && outcome.Digest != nil && vector.Digest(outcome.Digest) != a.digest {
 			offences[a.seat], causes[a.seat] = pb.Offence_OFFENCE_MEANS, a.causes
 		}
 	}
@@ -112,6 +129,7 @@ func noteSound(record *pb.Guard_Record, weight float64, found finding) {
 	record.Steps = min(record.Steps+1, memorySteps)
 	part, logWeight := 1/float64(record.Steps), math.Log(weight)
 	record.Weight = float32(math.Exp(float64(toward(float32(math.Log(cmp.Or(float64(record.Weight), weight))), logWeight, part))))
+	record.Surplus = toward(record.Surplus, found.surplus, 1.0/memorySteps)
 	if found.mayBeNew && record.OddSteps == tellingOddSteps { // it has turned to other data, so its past sizes say nothing
 		part = 1
 	}
@@ -128,11 +146,20 @@ func noteSound(record *pb.Guard_Record, weight float64, found finding) {
 	}
 }
 
-func (s *Step) noteOddity(record *pb.Guard_Record, isOdd bool) {
-	if isOdd {
-		record.OddSteps, record.OddSinceStep = record.OddSteps+1, cmp.Or(record.OddSinceStep, s.number)
-	} else {
-		record.OddSteps, record.OddSinceStep = 0, 0
+// noteLeap follows the loss of a member whose large gradients count. A new low answers its alarms.
+// One that has opposed the rest before it could move the model gets no such hearing.
+func noteLeap(record *pb.Guard_Record, p Peer, found finding, agreement *float32) {
+	isLarge := found.isLearnt || found.offence == pb.Offence_OFFENCE_SIZE
+	switch leap := record.Leap; {
+	case !isLarge || found.isWild || p.IsPipelined || p.Loss == nil:
+		record.Leap = nil
+	case leap != nil:
+		if *p.Loss < leap.LeastLoss {
+			leap.LeastLoss, record.Alarms = *p.Loss, 0
+		}
+		leap.MeanLoss = toward(leap.MeanLoss, float64(*p.Loss), 1.0/blockSteps)
+	case !found.wasAlarming && (agreement == nil || *agreement > -opposed):
+		record.Leap = &pb.Guard_Leap{MeanLoss: *p.Loss, LeastLoss: *p.Loss}
 	}
 }
 
@@ -142,11 +169,14 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
 		record.Charges, record.Causes = 0, nil
 	}
+	if record.SeatedStep = 0; IsSuspect(record) {
+		record.SeatedStep = s.number
+	}
 	switch {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
 	case s.hasTooManyAlarms(record) && MainCause(record) == 0:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
-	case record.Steps > 0 || record.AlarmStep > 0:
+	case record.Steps > 0 || record.AlarmStep > 0 || record.OddSteps > 0 || record.Measured > 0:
 		next.Records = append(next.Records, record)
 	}
 }
@@ -156,63 +186,4 @@ func (s *Step) hasTooManyAlarms(record *pb.Guard_Record) bool {
 		return float64(record.Alarms) >= sizeAlarms(s.last)
 	}
 	return record.GetAlarms() >= mostAlarms
-}
-
-// absentSuspects keep their records, or a key could be rid of its alarms by leaving for a moment.
-func (s *Step) absentSuspects(peers []Peer, moved map[uint64]bool) (records []*pb.Guard_Record) {
-	for _, record := range s.last.GetRecords() {
-		isHere := func(p Peer) bool { return p.ID == record.Id }
-		isRecent := record.AlarmStep > 0 && record.AlarmStep+remembered > s.number
-		if isRecent && !moved[record.Id] && !slices.ContainsFunc(peers, isHere) {
-			records = append(records, record)
-		}
-	}
-	return records
-}
-
-// Describe says what is held against a key, and what its owner can do about it.
-func Describe(offence pb.Offence) string {
-	switch offence {
-	case pb.Offence_OFFENCE_SIZE:
-		return "its gradients are far larger than the others': check its loss, its loss scaling and its hardware"
-	case pb.Offence_OFFENCE_WEIGHT:
-		return "it claims far more weight than its work bears out: count samples or tokens as the other trainers do"
-	case pb.Offence_OFFENCE_DIRECTION:
-		return "its gradients keep pointing against the others': check the sign of its loss, and its data and labels"
-	case pb.Offence_OFFENCE_MEANS:
-		return "the averages of its slices are not what other peers compute from the same parts: check its memory and its version"
-	case pb.Offence_OFFENCE_ACTIVATIONS:
-		return "what it passes to other stages is far larger than what the others do: check its model, its loss and its hardware"
-	default:
-		return "its conduct is unlike the others'"
-	}
-}
-
-// Explain is what a suspended peer is told, and what a receipt says of it.
-func Explain(s *pb.Suspension) string {
-	return fmt.Sprintf("it is suspended since step %d, as %s. The organiser can let it back in with `swarmweave reinstate`", s.Step, Describe(s.Offence))
-}
-
-// IsSuspect reports whether there is more against a key than an honest one often has, which is one alarm.
-func IsSuspect(record *pb.Guard_Record) bool {
-	offence, _ := Suspicion(record)
-	return offence != pb.Offence_OFFENCE_UNSPECIFIED
-}
-
-// IsAlarming reports whether a suspect is on its way to a suspension. Any other is for the organiser to judge.
-func IsAlarming(record *pb.Guard_Record) bool { return record.Alarms > 1 }
-
-// Suspicion says what a key is suspected of, if anything, and the first step that it may have harmed.
-func Suspicion(record *pb.Guard_Record) (offence pb.Offence, sinceStep uint64) {
-	switch {
-	case IsAlarming(record):
-		return record.Offence, record.SinceStep
-	case record.Evidence >= tellingEvidence:
-		return pb.Offence_OFFENCE_DIRECTION, record.EvidenceStep
-	case record.OddSteps >= tellingOddSteps && float64(record.LogSize) > math.Log(largeSize):
-		return pb.Offence_OFFENCE_SIZE, record.OddSinceStep
-	case record.OddSteps >= tellingOddSteps:
-		return pb.Offence_OFFENCE_WEIGHT, record.OddSinceStep
-	}
-	return pb.Offence_OFFENCE_UNSPECIFIED, 0
 }

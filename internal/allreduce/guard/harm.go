@@ -1,0 +1,140 @@
+package guard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Norms and angles cannot tell a flipped sign from other data, but the losses can tell what either does to the model. Honest
+// gradients lower the members' losses in the weighted sum, though most members' may rise for another's sake. A spike, or a turn of
+// all to other data, rises once. So a loss that rises again and again, with no gain to anybody that makes up for it, is harm.
+
+const (
+	// The loss is judged in blocks of so many steps. One leap can raise two of them, so it takes three rises.
+	blockSteps, tellingRises = 4, 3
+	// A block rises if it is above the last such by the noise of one step, and by this part of the low.
+	leastRise = 0.05
+)
+
+// noteHarm follows the stage's loss. If that keeps rising while any stage has suspects that could raise it, the next guard says so.
+func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record, outcome Outcome) {
+	next.Trend, next.Harm = s.last.GetTrend(), s.last.GetHarm()
+	value, isOfNorms, isKnown := middleOf(peers)
+	if outcome.Digest == nil || !isKnown {
+		return
+	}
+	if isOfNorms && slices.ContainsFunc(outcome.Elsewhere, func(g *pb.Guard) bool { return g.GetTrend() != nil && !g.Trend.IsOfNorms }) {
+		next.Trend = nil // the stage that has the loss speaks for all
+		return
+	}
+	t := &pb.Guard_Trend{Edition: outcome.Edition, IsOfNorms: isOfNorms}
+	if last := next.Trend; last != nil && last.Edition == t.Edition && last.IsOfNorms == t.IsOfNorms {
+		t = pb.ShallowCopy(last)
+	}
+	next.Trend = t
+	hasRisen := follow(t, s.number, value)
+	for seat, record := range records {
+		noteLoss(record, peers[seat], t.LowStep == s.number || t.Steps == 1)
+	}
+	if !hasRisen || t.Rises < tellingRises || isATrade(peers, records, value) {
+		return
+	}
+	if suspects := s.harmful(peers, records, outcome); suspects != nil {
+		next.Harm = &pb.Harm{Step: s.number, GoodStep: t.LowStep, From: t.Low, To: t.High, IsOfNorms: isOfNorms, Suspects: suspects}
+		t.Rises = 0 // if the organiser resumes, it takes as many again
+	}
+}
+
+// middleOf is the median of the members' losses. If most tell none, or 0, their norms stand in: those grow too as a model is ruined.
+func middleOf(peers []Peer) (value float64, isOfNorms, isKnown bool) {
+	var losses, norms []float64
+	members := 0
+	for _, p := range peers {
+		if !p.contributes() {
+			continue
+		}
+		if members++; tellsLoss(p) {
+			losses = append(losses, float64(*p.Loss))
+		}
+		if p.Norm > leastNorm && p.Norm <= math.MaxFloat32/blockSteps {
+			norms = append(norms, p.Norm)
+		}
+	}
+	if losses != nil && (2*len(losses) >= members || peers[0].IsPipelined) {
+		return median(losses), false, true
+	}
+	return lowerMedian(norms), true, norms != nil
+}
+
+func tellsLoss(p Peer) bool {
+	return p.contributes() && p.Loss != nil && *p.Loss != 0 && math.Abs(float64(*p.Loss)) <= math.MaxFloat32/blockSteps
+}
+
+// follow adds a step's value to a trend, and reports whether that has ended a block which rises.
+func follow(t *pb.Guard_Trend, step uint64, value float64) (hasRisen bool) {
+	if t.Steps > 0 && t.Rises == 0 {
+		t.Noise = toward(t.Noise, math.Abs(value-float64(t.Last)), 1/float64(min(t.Steps, memorySteps)))
+	}
+	t.Last, t.Block, t.Steps = float32(value), t.Block+float32(value), t.Steps+1
+	if t.Steps%blockSteps != 0 {
+		return false
+	}
+	block := t.Block / blockSteps
+	t.Block = 0
+	switch margin := max(t.Noise, leastRise*max(t.Low, -t.Low)); {
+	case t.Steps == blockSteps, block <= (t.Low+t.High)/2, t.HighStep+remembered < step:
+		t.Low, t.LowStep, t.High, t.HighStep, t.Rises = block, step, block, step, 0
+	case block > t.High+margin:
+		t.High, t.HighStep, t.Rises = block, step, t.Rises+1
+		return true
+	}
+	return false
+}
+
+func noteLoss(record *pb.Guard_Record, p Peer, isAtLow bool) {
+	if tellsLoss(p) {
+		record.Loss = new(toward(*cmp.Or(record.Loss, p.Loss), float64(*p.Loss), 1.0/blockSteps))
+	}
+	if isAtLow || record.LossBefore == nil {
+		record.LossBefore = record.Loss
+	}
+}
+
+// isATrade reports whether some members have gained more than the others have lost. A loss of the other sign than the stage's is
+// what a script tells that has negated it, and its fall is no gain.
+func isATrade(peers []Peer, records []*pb.Guard_Record, middle float64) bool {
+	change := 0.0
+	for seat, record := range records {
+		if p := peers[seat]; tellsLoss(p) && !p.IsPipelined && float64(*p.Loss)*middle > 0 {
+			change += p.Weight * float64(*record.Loss-*record.LossBefore)
+		}
+	}
+	return change < 0
+}
+
+// harmful lists the suspects whose work may raise a loss. Zeros cannot, and a false weight on a true gradient only adds noise.
+func (s *Step) harmful(peers []Peer, records []*pb.Guard_Record, outcome Outcome) (ids []uint64) {
+	add := func(record *pb.Guard_Record) {
+		offence, _ := Suspicion(record)
+		isHarmless := slices.Contains([]pb.Offence{pb.Offence_OFFENCE_UNSPECIFIED, pb.Offence_OFFENCE_ZEROS, pb.Offence_OFFENCE_WEIGHT}, offence)
+		if !isHarmless && !outcome.Revoked[record.Id] {
+			ids = append(ids, record.Id)
+		}
+	}
+	for seat, record := range records {
+		if peers[seat].IsMember {
+			add(record)
+		}
+	}
+	for _, g := range outcome.Elsewhere {
+		for _, record := range g.GetRecords() {
+			if record.SeatedStep+blockSteps >= s.number {
+				add(record)
+			}
+		}
+	}
+	return ids
+}
