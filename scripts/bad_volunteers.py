@@ -3,16 +3,19 @@
     PYTHONPATH=examples .venv/bin/python scripts/bad_volunteers.py attacks --peers 4 --stages 1
     PYTHONPATH=examples .venv/bin/python scripts/bad_volunteers.py honest
 
-`attacks` has a quarter of four peers, or three of sixteen, turn bad a third of the way through. `honest` has nobody
-do so, under all that might look as if somebody had. Each run is one line of JSON.
+`attacks` has a quarter of four peers, or three of sixteen, turn bad a third of the way through. If the guard pauses the
+run, the organiser revokes them, rewinds and resumes. `honest` has nobody turn bad, under all that might look as if
+somebody had. Each run is one line of JSON.
 """
 
 import argparse
 import contextlib
 import json
 import math
-from collections.abc import Callable
-from dataclasses import asdict, dataclass, replace
+import re
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import asdict, dataclass, field, replace
 from typing import Any
 
 import torch
@@ -30,7 +33,7 @@ CUTS = {
     2: [slice(0, 3), slice(3, 6)],
     4: [slice(0, 2), slice(2, 3), slice(3, 4), slice(4, 6)],
 }
-ATTACKS = ["times -10", "times -1", "noise", "weight"]
+ATTACKS = ["times -10", "times -1", "noise", "weight 50", "times 0", "weight 2"]
 # These reach other stages too: the last stage's loss times -10, and the first's output times 10.
 PIPELINE_ATTACKS = ["loss", "activations"]
 SAMPLES, LOCAL_STEPS, WARM_UP_STEPS, SPIKE = 4, 3, 30, 30
@@ -38,7 +41,10 @@ SAMPLES, LOCAL_STEPS, WARM_UP_STEPS, SPIKE = 4, 3, 30, 30
 
 @dataclass(frozen=True)
 class Trial:
-    """With the attack "leave", the same peers stop at the same step. That is the run without them."""
+    """With the attack "leave", the same peers stop at the same step. That is the run without them.
+
+    Attacks that are joined by " and " have one peer each, all in one stage.
+    """
 
     peers: int = 4
     stages: int = 1
@@ -50,11 +56,23 @@ class Trial:
     spike: bool = False  # two steps at a rate that is far too high
     diloco: bool = False
     target: str | None = None
+    noise: float | None = None
     seed: int = 0
 
     def rate(self, step: int) -> float:
         decay = min(1, (step + 1) / WARM_UP_STEPS) * (1 + math.cos(math.pi * min(1, step / self.steps))) / 2
         return decay * (SPIKE if self.spike and step - self.turn in (0, 1) else 1)
+
+
+@dataclass
+class Watch:
+    """What `status` has shown, by the last step that had ended."""
+
+    named: dict[str, int] = field(default_factory=dict)  # when it first named each
+    unnamed: dict[str, int] = field(default_factory=dict)  # when it first stopped naming one that was still bad
+    paused: int | None = None
+    loss_at_pause: float | None = None
+    advice: str = ""
 
 
 @dataclass
@@ -66,7 +84,7 @@ class Outcome:
     retried: int  # steps
     aborted: int
     least_bits: float
-    named: dict[str, int]  # the last step that had ended when `status` first named each
+    watch: Watch
     suspended: dict[str, tuple[int, str]]  # by name: the step, and the offence
     bad_steps: dict[str, list[tuple[int, bool]]]  # the first in which each had weight, and whether it was left out
     status: str
@@ -79,7 +97,7 @@ def spoil(module: nn.Module, attack: str) -> int:
             gradient.normal_(std=10 * gradient.square().mean().sqrt().item())
         elif attack.startswith("times"):
             gradient.mul_(float(attack.split()[1]))
-    return 50 if attack == "weight" else 1
+    return int(attack.split()[1]) if attack.startswith("weight") else 1
 
 
 def batch(trial: Trial, index: int, *key: object) -> tuple[Tensor, Tensor]:
@@ -89,6 +107,16 @@ def batch(trial: Trial, index: int, *key: object) -> tuple[Tensor, Tensor]:
     generator = torch.Generator().manual_seed(hash((trial.seed, index, *key)))
     windows = own[torch.randint(len(own), ((1, 16, 2, 4, 1, 2, 8, 1)[index % 8],), generator=generator)]
     return windows[:, :-1], windows[:, 1:]
+
+
+@contextlib.contextmanager
+def until_put_out(is_bad: Callable[[], bool]) -> Iterator[None]:
+    """Anybody may be suspended, which the outcome shows. A bad volunteer may also be revoked, which ends its peer."""
+    try:
+        yield
+    except swarmweave.Error as error:
+        if not isinstance(error, swarmweave.Suspended) and not is_bad():
+            raise
 
 
 def train_whole(peer: swarmweave.Peer, trial: Trial, index: int, attack: str) -> tuple[int, Tensor]:
@@ -102,7 +130,7 @@ def train_whole(peer: swarmweave.Peer, trial: Trial, index: int, attack: str) ->
         optimizer = DiLoCo(peer, model, inner, outer, scheduler, local_steps=LOCAL_STEPS)
     else:
         optimizer = Optimizer(peer, model, inner, scheduler)
-    with contextlib.suppress(swarmweave.Suspended):
+    with until_put_out(lambda: bool(attack)):
         while optimizer.steps < (trial.turn - 1 if attack == "leave" else trial.steps):
             inputs, labels = batch(trial, index, optimizer.updates)
             loss = lm.loss(model(inputs), labels)
@@ -113,11 +141,11 @@ def train_whole(peer: swarmweave.Peer, trial: Trial, index: int, attack: str) ->
     return 0, parameters_to_vector(model.parameters()).detach()
 
 
-def train_stage(peer: swarmweave.Peer, trial: Trial, index: int, attack: str) -> tuple[int, Tensor]:
-    """Which peers turn bad is known only once they are placed: their folders then get a file."""
+def train_stage(peer: swarmweave.Peer, trial: Trial) -> tuple[int, Tensor]:
+    """Which peers turn bad is known only once they are placed: their folders then get a file with the attack."""
 
     def now() -> str:
-        return attack if (peer.dir / "bad").exists() and stage.steps + 1 >= trial.turn else ""
+        return (peer.dir / "bad").read_text() if stage.steps + 1 >= trial.turn and (peer.dir / "bad").exists() else ""
 
     def build(number: int) -> Part:
         module = lm.build(trial.seed)[CUTS[trial.stages][number]]
@@ -135,25 +163,28 @@ def train_stage(peer: swarmweave.Peer, trial: Trial, index: int, attack: str) ->
     setattr(Passes, "leave_mean", leave_mean)  # noqa: B010 (no script can reach a stage's gradient)
     stage = Stage(peer, build, lambda step, microbatch: lm.batch(SAMPLES // 2, trial.seed, step, microbatch), loss)
     number = -1
-    with contextlib.suppress(swarmweave.Suspended):
+    with until_put_out(lambda: bool(now())):
         while stage.steps < trial.steps and now() != "leave":
             number = stage.step().stage
     is_whole = stage.steps >= trial.steps
     return number if is_whole else -1, parameters_to_vector(stage.part.module.parameters()).detach()
 
 
-def choose_bad(trial: Trial, stages: dict[str, int]) -> list[str]:
-    """Takes them from as many stages as the attack allows, from the last on."""
+def choose_bad(trial: Trial, stages: dict[str, int]) -> dict[str, str]:
+    """Gives each its attack. It takes them from as many stages as that allows, from the last on."""
+    if len(attacks := trial.attack.split(" and ")) > 1:
+        return dict(zip((name for name in stages if stages[name] == 0), attacks, strict=False))
     count = 0 if not trial.attack else 3 if trial.peers >= 16 else 1
     allowed = {"loss": [trial.stages - 1], "activations": range(trial.stages - 1)}.get(
         trial.attack, range(trial.stages)
     )
     by_stage = [[name for name in stages if stages[name] == stage] for stage in reversed(allowed)]
-    return [names[i] for i in range(trial.peers) for names in by_stage if 2 * i + 1 < max(2, len(names))][:count]
+    chosen = [names[i] for i in range(trial.peers) for names in by_stage if 2 * i + 1 < max(2, len(names))]
+    return dict.fromkeys(chosen[:count], trial.attack)
 
 
 def run(trial: Trial) -> Outcome:
-    settings: dict[str, Any] = {"target": trial.target}
+    settings: dict[str, Any] = {"target": trial.target, "noise": trial.noise}
     if trial.stages > 1:
         size = activation_bytes(torch.empty(SAMPLES, lm.CONTEXT, lm.WIDTH))
         microbatches = 3 * trial.peers // trial.stages
@@ -164,44 +195,58 @@ def run(trial: Trial) -> Outcome:
             "placement": "random",
         }
     names = [f"peer-{index}" for index in range(trial.peers)]
-    bad = choose_bad(trial, dict.fromkeys(names, 0)) if trial.stages == 1 else []
+    bad = choose_bad(trial, dict.fromkeys(names, 0)) if trial.stages == 1 else {}
     with swarmweave.LocalSwarm(**settings) as swarm, Volunteers(swarm) as volunteers:
         if trial.guard == "off":
             swarm.control("set", guard="off")
         for name in names:
             volunteers.join(name, up_limit_mbit=400, down_limit_mbit=400)
         for index, name in enumerate(names):
-            train, attack = (
-                (train_stage, trial.attack) if trial.stages > 1 else (train_whole, trial.attack * (name in bad))
-            )
-            volunteers.train(name, train, trial, index, attack, together=trial.peers // trial.stages)
+            if trial.stages > 1:
+                volunteers.train(name, train_stage, trial, together=trial.peers // trial.stages)
+            else:
+                volunteers.train(name, train_whole, trial, index, bad.get(name, ""), together=trial.peers)
         if trial.stages > 1:
             volunteers.await_step(trial.turn // 2)
             bad = choose_bad(trial, {name: peer.status().stage for name, peer in volunteers.peers.items()})
-            for name in bad:
-                (volunteers.peers[name].dir / "bad").touch()
-        for name in bad if trial.attack == "leave" else []:
+            for name, attack in bad.items():
+                (volunteers.peers[name].dir / "bad").write_text(attack)
+        for name in bad if trial.attack == "leave" else {}:
             volunteers.trainers[name].join()
             volunteers.peers[name].close()
-        named = watch(trial, volunteers, [] if trial.attack == "leave" else bad)
+        seen = watch(volunteers, list(bad))
         weights = dict(result for name, result in volunteers.results().items() if name not in bad)
-        return sum_up(trial, weights, bad, named, swarm)
+        return sum_up(trial, weights, list(bad), seen, swarm)
 
 
-def watch(trial: Trial, volunteers: Volunteers, bad: list[str]) -> dict[str, int]:
-    """Asks `status` in every step from the turn on, until it has named all the bad."""
-    named: dict[str, int] = {}
-    step = trial.turn
-    while step < trial.steps and not named.keys() >= set(bad):
-        volunteers.await_step(step + 1)
-        status = json.loads(volunteers.swarm.control("status", "--json"))
-        named = {suspect["name"]: status["step"] - 1 for suspect in status.get("suspects", [])} | named
-        step = status["step"]
-    return named
+def watch(volunteers: Volunteers, bad: list[str]) -> Watch:
+    """Plays the organiser until the honest trainers have ended."""
+    seen, swarm = Watch(), volunteers.swarm
+    while any(trainer.exitcode is None for name, trainer in volunteers.trainers.items() if name not in bad):
+        time.sleep(0.2)
+        status = json.loads(swarm.control("status", "--json"))
+        step, suspects = status["step"] - 1, [suspect["name"] for suspect in status.get("suspects", [])]
+        seen.named = dict.fromkeys(suspects, step) | seen.named
+        if not seen.paused:
+            seen.unnamed = {name: step for name in bad if name in seen.named and name not in suspects} | seen.unnamed
+        if status["health"]["verdict"] == "paused":
+            if not seen.paused:
+                seen.paused, seen.loss_at_pause = step, status["learning"]["losses"][-1]["loss"]
+                seen.advice = " ".join(status["health"]["concerns"])
+                mend(swarm, bad, seen.advice)
+            swarm.control("resume")
+    return seen
+
+
+def mend(swarm: swarmweave.LocalSwarm, bad: list[str], advice: str) -> None:
+    for name in bad:
+        swarm.control("revoke", name)
+    if way_back := re.search(r"rewind --to (\d+)", advice):
+        swarm.control("rewind", "--yes", to=way_back[1])
 
 
 def sum_up(
-    trial: Trial, weights: dict[int, Tensor], bad: list[str], named: dict[str, int], swarm: swarmweave.LocalSwarm
+    trial: Trial, weights: dict[int, Tensor], bad: list[str], seen: Watch, swarm: swarmweave.LocalSwarm
 ) -> Outcome:
     receipts = swarm.receipts()
     model = lm.build()
@@ -219,7 +264,7 @@ def sum_up(
         retried=sum(receipt.attempt > 1 for receipt in receipts),
         aborted=sum(bool(receipt.aborted) for receipt in receipts),
         least_bits=min(member.bits for member in honest),
-        named=named,
+        watch=seen,
         suspended={one.name: (receipt.step, one.reason) for receipt in receipts for one in receipt.suspended},
         bad_steps={name: [(step, is_out) for step, who, is_out in since if who == name][:8] for name in bad},
         status=swarm.control("status"),
@@ -245,10 +290,14 @@ def main() -> None:
     parser.add_argument("--stages", type=int, default=1, choices=list(CUTS))
     parser.add_argument("--steps", type=int, default=600)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--noise", type=float, help="as for `swarmweave init`")
+    parser.add_argument("--turn", type=int, help="the first bad step")
+    parser.add_argument("--attack", nargs="+", help="these in place of the usual ones, such as 'times -1 and times 0'")
     parser.add_argument("--only", type=int, nargs="+", help="these runs of the series, counted from 0")
     flags = parser.parse_args()
-    base = Trial(flags.peers, flags.stages, flags.steps, turn=flags.steps // 3, seed=flags.seed)
-    attacks = ["leave", *ATTACKS, *PIPELINE_ATTACKS * (flags.stages > 1)]
+    turn = flags.turn or flags.steps // 3
+    base = Trial(flags.peers, flags.stages, flags.steps, turn=turn, noise=flags.noise, seed=flags.seed)
+    attacks = flags.attack or ["leave", *ATTACKS, *PIPELINE_ATTACKS * (flags.stages > 1)]
     trials = honest_trials(base) if flags.series == "honest" else [replace(base, attack=attack) for attack in attacks]
     for trial in [trials[index] for index in flags.only] if flags.only else trials:
         print(json.dumps(asdict(trial) | asdict(run(trial))), flush=True)

@@ -687,9 +687,8 @@ type Guard_Record struct {
 	// A running mean of the logarithm of how much more energy it has than its weight explains.
 	Surplus float32 `protobuf:"fixed32,563,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// A running mean of its loss, and what that was when the stage's began to rise.
-	Loss       *float32    `protobuf:"fixed32,564,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
-	LossBefore *float32    `protobuf:"fixed32,565,opt,name=loss_before,json=lossBefore,proto3,oneof" json:"loss_before,omitempty"`
-	Leap       *Guard_Leap `protobuf:"bytes,566,opt,name=leap,proto3" json:"leap,omitempty"`
+	Loss       *float32 `protobuf:"fixed32,564,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	LossBefore *float32 `protobuf:"fixed32,565,opt,name=loss_before,json=lossBefore,proto3,oneof" json:"loss_before,omitempty"`
 	// Running means of its agreement and of that figure's square, and how many steps they have had.
 	Agreement        float32 `protobuf:"fixed32,4,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	AgreementSquared float32 `protobuf:"fixed32,5,opt,name=agreement_squared,json=agreementSquared,proto3" json:"agreement_squared,omitempty"`
@@ -831,13 +830,6 @@ func (x *Guard_Record) GetLossBefore() float32 {
 	return 0
 }
 
-func (x *Guard_Record) GetLeap() *Guard_Leap {
-	if x != nil {
-		return x.Leap
-	}
-	return nil
-}
-
 func (x *Guard_Record) GetAgreement() float32 {
 	if x != nil {
 		return x.Agreement
@@ -915,59 +907,6 @@ func (x *Guard_Record) GetEvidenceStep() uint64 {
 	return 0
 }
 
-// A Leap is a spell of large gradients that have all counted: a running mean of its losses in those steps, and their least.
-type Guard_Leap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MeanLoss      float32                `protobuf:"fixed32,1,opt,name=mean_loss,json=meanLoss,proto3" json:"mean_loss,omitempty"`
-	LeastLoss     float32                `protobuf:"fixed32,2,opt,name=least_loss,json=leastLoss,proto3" json:"least_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Guard_Leap) Reset() {
-	*x = Guard_Leap{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Guard_Leap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Guard_Leap) ProtoMessage() {}
-
-func (x *Guard_Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Guard_Leap.ProtoReflect.Descriptor instead.
-func (*Guard_Leap) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 1}
-}
-
-func (x *Guard_Leap) GetMeanLoss() float32 {
-	if x != nil {
-		return x.MeanLoss
-	}
-	return 0
-}
-
-func (x *Guard_Leap) GetLeastLoss() float32 {
-	if x != nil {
-		return x.LeastLoss
-	}
-	return 0
-}
-
 type Guard_Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -978,7 +917,7 @@ type Guard_Cause struct {
 
 func (x *Guard_Cause) Reset() {
 	*x = Guard_Cause{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +929,7 @@ func (x *Guard_Cause) String() string {
 func (*Guard_Cause) ProtoMessage() {}
 
 func (x *Guard_Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +942,7 @@ func (x *Guard_Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Cause.ProtoReflect.Descriptor instead.
 func (*Guard_Cause) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 2}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 1}
 }
 
 func (x *Guard_Cause) GetId() uint64 {
@@ -1036,7 +975,7 @@ type Guard_Usual struct {
 
 func (x *Guard_Usual) Reset() {
 	*x = Guard_Usual{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +987,7 @@ func (x *Guard_Usual) String() string {
 func (*Guard_Usual) ProtoMessage() {}
 
 func (x *Guard_Usual) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1000,7 @@ func (x *Guard_Usual) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Usual.ProtoReflect.Descriptor instead.
 func (*Guard_Usual) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 3}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *Guard_Usual) GetLogSize() float32 {
@@ -1111,7 +1050,7 @@ type Guard_Complaint struct {
 
 func (x *Guard_Complaint) Reset() {
 	*x = Guard_Complaint{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1062,7 @@ func (x *Guard_Complaint) String() string {
 func (*Guard_Complaint) ProtoMessage() {}
 
 func (x *Guard_Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1075,7 @@ func (x *Guard_Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Complaint.ProtoReflect.Descriptor instead.
 func (*Guard_Complaint) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 4}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *Guard_Complaint) GetSender() uint64 {
@@ -1184,7 +1123,7 @@ type Guard_Trend struct {
 
 func (x *Guard_Trend) Reset() {
 	*x = Guard_Trend{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1135,7 @@ func (x *Guard_Trend) String() string {
 func (*Guard_Trend) ProtoMessage() {}
 
 func (x *Guard_Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1148,7 @@ func (x *Guard_Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Trend.ProtoReflect.Descriptor instead.
 func (*Guard_Trend) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 5}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *Guard_Trend) GetEdition() uint64 {
@@ -1308,7 +1247,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\x9e\x10\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xaa\x0f\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -1320,7 +1259,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
 	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x121\n" +
 	"\x05trend\x18\xb0\x04 \x01(\v2\x1a.swarmweave.v1.Guard.TrendR\x05trend\x12(\n" +
-	"\x04harm\x18\xb1\x04 \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x1a\xf7\x06\n" +
+	"\x04harm\x18\xb1\x04 \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x1a\xc7\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -1336,8 +1275,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\asurplus\x18\xb3\x04 \x01(\x02R\asurplus\x12\x18\n" +
 	"\x04loss\x18\xb4\x04 \x01(\x02H\x01R\x04loss\x88\x01\x01\x12%\n" +
 	"\vloss_before\x18\xb5\x04 \x01(\x02H\x02R\n" +
-	"lossBefore\x88\x01\x01\x12.\n" +
-	"\x04leap\x18\xb6\x04 \x01(\v2\x19.swarmweave.v1.Guard.LeapR\x04leap\x12\x1c\n" +
+	"lossBefore\x88\x01\x01\x12\x1c\n" +
 	"\tagreement\x18\x04 \x01(\x02R\tagreement\x12+\n" +
 	"\x11agreement_squared\x18\x05 \x01(\x02R\x10agreementSquared\x12\x1a\n" +
 	"\bmeasured\x18\x06 \x01(\rR\bmeasured\x12\x16\n" +
@@ -1354,11 +1292,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepB\v\n" +
 	"\t_log_normB\a\n" +
 	"\x05_lossB\x0e\n" +
-	"\f_loss_beforeJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1aB\n" +
-	"\x04Leap\x12\x1b\n" +
-	"\tmean_loss\x18\x01 \x01(\x02R\bmeanLoss\x12\x1d\n" +
-	"\n" +
-	"least_loss\x18\x02 \x01(\x02R\tleastLoss\x1a1\n" +
+	"\f_loss_beforeJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acharges\x18\x02 \x01(\rR\acharges\x1a\xaa\x01\n" +
@@ -1432,7 +1366,7 @@ func file_swarmweave_v1_guard_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_guard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_swarmweave_v1_guard_proto_goTypes = []any{
 	(Offence)(0),            // 0: swarmweave.v1.Offence
 	(*Measures)(nil),        // 1: swarmweave.v1.Measures
@@ -1443,11 +1377,10 @@ var file_swarmweave_v1_guard_proto_goTypes = []any{
 	(*Measures_Part)(nil),   // 6: swarmweave.v1.Measures.Part
 	(*Measures_Slice)(nil),  // 7: swarmweave.v1.Measures.Slice
 	(*Guard_Record)(nil),    // 8: swarmweave.v1.Guard.Record
-	(*Guard_Leap)(nil),      // 9: swarmweave.v1.Guard.Leap
-	(*Guard_Cause)(nil),     // 10: swarmweave.v1.Guard.Cause
-	(*Guard_Usual)(nil),     // 11: swarmweave.v1.Guard.Usual
-	(*Guard_Complaint)(nil), // 12: swarmweave.v1.Guard.Complaint
-	(*Guard_Trend)(nil),     // 13: swarmweave.v1.Guard.Trend
+	(*Guard_Cause)(nil),     // 9: swarmweave.v1.Guard.Cause
+	(*Guard_Usual)(nil),     // 10: swarmweave.v1.Guard.Usual
+	(*Guard_Complaint)(nil), // 11: swarmweave.v1.Guard.Complaint
+	(*Guard_Trend)(nil),     // 12: swarmweave.v1.Guard.Trend
 }
 var file_swarmweave_v1_guard_proto_depIdxs = []int32{
 	6,  // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
@@ -1455,22 +1388,21 @@ var file_swarmweave_v1_guard_proto_depIdxs = []int32{
 	7,  // 2: swarmweave.v1.Measures.moved_slices:type_name -> swarmweave.v1.Measures.Slice
 	8,  // 3: swarmweave.v1.Guard.records:type_name -> swarmweave.v1.Guard.Record
 	5,  // 4: swarmweave.v1.Guard.suspensions:type_name -> swarmweave.v1.Suspension
-	11, // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
-	11, // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
-	11, // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
-	13, // 8: swarmweave.v1.Guard.trend:type_name -> swarmweave.v1.Guard.Trend
+	10, // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
+	10, // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
+	10, // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
+	12, // 8: swarmweave.v1.Guard.trend:type_name -> swarmweave.v1.Guard.Trend
 	3,  // 9: swarmweave.v1.Guard.harm:type_name -> swarmweave.v1.Harm
 	0,  // 10: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
 	0,  // 11: swarmweave.v1.Guard.Record.oddity:type_name -> swarmweave.v1.Offence
-	9,  // 12: swarmweave.v1.Guard.Record.leap:type_name -> swarmweave.v1.Guard.Leap
-	0,  // 13: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
-	10, // 14: swarmweave.v1.Guard.Record.causes:type_name -> swarmweave.v1.Guard.Cause
-	12, // 15: swarmweave.v1.Guard.Usual.complaints:type_name -> swarmweave.v1.Guard.Complaint
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 12: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
+	9,  // 13: swarmweave.v1.Guard.Record.causes:type_name -> swarmweave.v1.Guard.Cause
+	11, // 14: swarmweave.v1.Guard.Usual.complaints:type_name -> swarmweave.v1.Guard.Complaint
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_guard_proto_init() }
@@ -1487,7 +1419,7 @@ func file_swarmweave_v1_guard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_guard_proto_rawDesc), len(file_swarmweave_v1_guard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,7 +39,7 @@ func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record
 	for seat, record := range records {
 		noteLoss(record, peers[seat], t.LowStep == s.number || t.Steps == 1)
 	}
-	if !hasRisen || t.Rises < tellingRises || isATrade(peers, records, value) {
+	if !hasRisen || t.Rises < tellingRises || isATrade(peers, records, value) || (isOfNorms && t.High < wildFactor*t.Low) {
 		return
 	}
 	if suspects := s.harmful(peers, records, outcome); suspects != nil {
@@ -48,7 +48,8 @@ func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record
 	}
 }
 
-// middleOf is the median of the members' losses. If most tell none, or 0, their norms stand in: those grow too as a model is ruined.
+// middleOf is the median of the members' losses. If most tell none, or 0, their norms stand in: those grow too as a model is ruined,
+// but so do honest ones beside other data, so they must grow as far as would raise an alarm.
 func middleOf(peers []Peer) (value float64, isOfNorms, isKnown bool) {
 	var losses, norms []float64
 	members := 0

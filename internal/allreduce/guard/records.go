@@ -60,18 +60,14 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 		if records[seat], measures[seat].Agreement = record, agreed[seat]; found.hasSize && w.hasStandard {
 			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
 		}
-		counts := p.contributes() && outcome.Digest != nil
-		if counts || offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
-			noteLeap(record, p, found, agreed[seat])
-		}
 		switch {
 		case offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED:
 			s.alarm(record, offences[seat])
 			record.Alarms++
 			charge(record, causes[seat])
 			agreed[seat] = nil // or a reversal would become usual
-		case !counts:
-		case found.isLearnt, found.oddity == pb.Offence_OFFENCE_ZEROS:
+		case !p.contributes() || outcome.Digest == nil:
+		case found.oddity == pb.Offence_OFFENCE_ZEROS:
 			s.noteOddity(record, found.oddity)
 		case !w.isUnwitnessed && !s.isUncleared(next, p):
 			s.noteOddity(record, found.oddity)
@@ -143,23 +139,6 @@ func noteSound(record *pb.Guard_Record, weight float64, found finding) {
 	}
 	if record.Alarms *= fading; record.Alarms < faded {
 		record.Alarms = 0
-	}
-}
-
-// noteLeap follows the loss of a member whose large gradients count. A new low answers its alarms.
-// One that has opposed the rest before it could move the model gets no such hearing.
-func noteLeap(record *pb.Guard_Record, p Peer, found finding, agreement *float32) {
-	isLarge := found.isLearnt || found.offence == pb.Offence_OFFENCE_SIZE
-	switch leap := record.Leap; {
-	case !isLarge || found.isWild || p.IsPipelined || p.Loss == nil:
-		record.Leap = nil
-	case leap != nil:
-		if *p.Loss < leap.LeastLoss {
-			leap.LeastLoss, record.Alarms = *p.Loss, 0
-		}
-		leap.MeanLoss = toward(leap.MeanLoss, float64(*p.Loss), 1.0/blockSteps)
-	case !found.wasAlarming && (agreement == nil || *agreement > -opposed):
-		record.Leap = &pb.Guard_Leap{MeanLoss: *p.Loss, LeastLoss: *p.Loss}
 	}
 }
 

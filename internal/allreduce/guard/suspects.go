@@ -11,7 +11,7 @@ import (
 
 // A name is given on evidence, and taken back only on as much to the contrary. So it lasts while the conduct does.
 
-// So many odd steps in a row name a suspect.
+// So many odd steps in a row name a suspect. One keeps the name that alarms have given.
 const tellingOddSteps = 3
 
 // noteOddity takes what is odd about a step in which a member has counted, if anything.
@@ -19,13 +19,63 @@ func (s *Step) noteOddity(record *pb.Guard_Record, oddity pb.Offence) {
 	switch {
 	case oddity != pb.Offence_OFFENCE_UNSPECIFIED:
 		record.OddSteps, record.OddSinceStep = min(record.OddSteps+1, memorySteps), cmp.Or(record.OddSinceStep, s.number)
-		if record.OddSteps >= tellingOddSteps {
+		if record.OddSteps >= tellingOddSteps || IsAlarming(record) {
 			record.Oddity = oddity
 		}
 	case record.Oddity != pb.Offence_OFFENCE_UNSPECIFIED && record.OddSteps > 1:
 		record.OddSteps--
 	default:
 		record.OddSteps, record.OddSinceStep, record.Oddity = 0, 0, pb.Offence_OFFENCE_UNSPECIFIED
+	}
+}
+
+// oddity is what a step shows of a member that raises no alarm.
+func (s *Step) oddity(found finding, w weighing, record *pb.Guard_Record, hasOddWeight bool) pb.Offence {
+	usual := s.last.GetGradients()
+	switch {
+	case found.hasSize && found.logSize+(w.logEnergy-w.lowerLogEnergy)/2 > oddLogSize(record, tolerance(usual)):
+		return pb.Offence_OFFENCE_SIZE
+	case hasOddWeight, float64(record.GetSurplus()) > max(math.Ln2/2, 2*float64(usual.GetSpread())): // nearer to a doubled weight than to a true one
+		return pb.Offence_OFFENCE_WEIGHT
+	}
+	return pb.Offence_OFFENCE_UNSPECIFIED
+}
+
+// findZeros needs no standard: one gradient that is not zeros shows that the stage has something to learn.
+func (w weighing) findZeros(peers []Peer) {
+	if !slices.ContainsFunc(w.members, func(found finding) bool { return found.hasSize }) {
+		return
+	}
+	for seat, p := range peers {
+		if found := &w.members[seat]; p.contributes() && !found.hasSize {
+			found.oddity = cmp.Or(found.oddity, pb.Offence_OFFENCE_ZEROS)
+		}
+	}
+}
+
+// findSurpluses holds heavy members against those of the middle weight, as more samples must leave less noise.
+// A pipeline needs none of this: its stages' totals show a false weight exactly.
+func (w weighing) findSurpluses(peers []Peer) {
+	const heavy, most = 1.5, 2 * math.Ln2
+	energy := func(seat int) float64 { return math.Log(peers[seat].Weight) + 2*w.members[seat].logNorm }
+	var seats []int
+	var weights, energies []float64
+	for seat, p := range peers {
+		if w.members[seat].hasSize && !p.IsPipelined {
+			seats, weights = append(seats, seat), append(weights, p.Weight)
+		}
+	}
+	middle := lowerMedian(weights)
+	for _, seat := range seats {
+		if heft := peers[seat].Weight / middle; heft <= heavy && heft >= 1/heavy {
+			energies = append(energies, energy(seat))
+		}
+	}
+	usual := (lowerMedian(energies) + median(energies)) / 2
+	for _, seat := range seats {
+		if heft := peers[seat].Weight / middle; heft > heavy {
+			w.members[seat].surplus = max(-most, min(energy(seat)-usual-math.Log(1+w.agreement*(heft-1)), most))
+		}
 	}
 }
 

@@ -19,9 +19,6 @@ const (
 	farFromSeen = 4
 	// An energy of up to so many times the stage's bears any weight out.
 	borneEnergy = 4
-	// Outside a pipeline, a member of over so many times the usual weight is heavy: its gradient should have less noise.
-	// A doubled weight has twice the energy that it should, and no step counts as more than the square of that.
-	heavy, mostSurplus = 1.5, 2 * math.Ln2
 	// A gradient of this many times the usual size is large.
 	largeSize = 2
 	// Size alone leaves a gradient out so many times beyond where it raises an alarm.
@@ -52,7 +49,6 @@ type finding struct {
 	offence     pb.Offence
 	oddity      pb.Offence // which is no alarm, as other data would look the same
 	isWild      bool       // it is to be left out
-	isLearnt    bool       // it is large, but the model is learning its data, so this step neither accuses nor clears it
 	isRefuted   bool       // its owners have seen a far larger norm than it said
 	isHearsay   bool       // that is one owner's word, which is good for no alarm
 	wasAlarming bool       // it has alarms from earlier steps, so it does not widen the limits
@@ -100,16 +96,12 @@ func (s *Step) weigh(peers []Peer) weighing {
 	w.isUnwitnessed = hasIdle && !w.hasStandard
 	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
+	w.findSurpluses(peers)
 	for seat, agreement := range agreements(peers) {
 		if p, found := peers[seat], &w.members[seat]; p.contributes() && w.hasStandard {
 			found.mayBeNew = !p.IsPipelined && !found.isRefuted && !hasLikeLoss(p, peers)
 			s.judge(found, w, p)
-			record := s.records[p.ID]
-			found.isLearnt = found.offence == pb.Offence_OFFENCE_SIZE && !found.isWild && isBeingLearnt(p, record)
-			if found.isLearnt {
-				found.offence = pb.Offence_OFFENCE_UNSPECIFIED
-			}
-			if found.offence != pb.Offence_OFFENCE_UNSPECIFIED {
+			if record := s.records[p.ID]; found.offence != pb.Offence_OFFENCE_UNSPECIFIED {
 				// A key that may have been framed is not suspended for its alarms, but its gradients are no better for that.
 				found.isWild = found.isWild || s.hasTooManyAlarms(record) || (found.offence == pb.Offence_OFFENCE_SIZE && isReversed(record, agreement))
 			}
@@ -117,18 +109,6 @@ func (s *Step) weigh(peers []Peer) weighing {
 	}
 	w.findZeros(peers)
 	return w
-}
-
-// findZeros needs no standard: one gradient that is not zeros shows that the stage has something to learn.
-func (w weighing) findZeros(peers []Peer) {
-	if !slices.ContainsFunc(w.members, func(found finding) bool { return found.hasSize }) {
-		return
-	}
-	for seat, p := range peers {
-		if found := &w.members[seat]; p.contributes() && !found.hasSize {
-			found.oddity = cmp.Or(found.oddity, pb.Offence_OFFENCE_ZEROS)
-		}
-	}
 }
 
 func (w weighing) logNorm() float64 { return (w.logEnergy - math.Log(w.weight)) / 2 }
@@ -167,7 +147,7 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 		found.logLeap = min(excess, found.logNorm-float64(*record.LogNorm)) // it is no fault that the others' have shrunk
 	}
 	if found.hasSize && excess > tolerated && found.logLeap > math.Log(largeSize) {
-		found.offence, found.oddity = pb.Offence_OFFENCE_SIZE, pb.Offence_OFFENCE_SIZE
+		found.offence = pb.Offence_OFFENCE_SIZE
 		found.isWild = found.isRefuted || (found.logSize > tolerated && energy/2 > tolerated+math.Log(farBeyond))
 		return
 	}
@@ -182,21 +162,7 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	if !isBorne && most > 0 && p.Weight > most {
 		found.offence = pb.Offence_OFFENCE_WEIGHT
 	}
-	if heft := p.Weight / w.weight; found.hasSize && heft > heavy && !p.IsPipelined {
-		found.surplus = max(-mostSurplus, min(energy-math.Log(1+w.agreement*(heft-1)), mostSurplus))
-		isOdd = isOdd || float64(record.GetSurplus()) > max(mostSurplus/4, 2*float64(s.last.GetGradients().GetSpread()))
-	}
-	switch {
-	case found.hasSize && found.logSize+(w.logEnergy-w.lowerLogEnergy)/2 > oddLogSize(record, tolerated):
-		found.oddity = pb.Offence_OFFENCE_SIZE
-	case isOdd:
-		found.oddity = pb.Offence_OFFENCE_WEIGHT
-	}
-}
-
-// isBeingLearnt reports whether a member's loss falls while its large gradients count. Noise and a wrong scale teach the model nothing.
-func isBeingLearnt(p Peer, record *pb.Guard_Record) bool {
-	return record.GetLeap() != nil && p.Loss != nil && *p.Loss < record.Leap.MeanLoss
+	found.oddity = s.oddity(*found, w, record, isOdd)
 }
 
 // hasLikeLoss reports whether most of the others have about the same loss as a member. Nothing else tells noise or a wrong scale
