@@ -30,7 +30,7 @@ def test_absurd_gradients_and_weights_leave_the_model_right(swarm_of, together, 
         while (step := optimizer.next_step) <= 5:
             scale, weight = mistakes.get(step, (1.0, 1)) if peer is peers[0] else (1.0, 1)
             backward(model, step, scale)
-            optimizer.step(weight=weight)
+            optimizer.step(weight=weight, loss=1)
         return model
 
     models = together(train, peers, [new_model() for _ in peers])

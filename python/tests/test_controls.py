@@ -88,7 +88,8 @@ def test_a_pause_outlasts_the_timeout_and_a_stop_ends_the_script(swarm_of, tmp_p
 
 
 def test_a_receipt_has_the_mean_loss_of_those_who_gave_one(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben", "cai")
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai")
+    swarm.control("set", guard="off")  # or all must give one
     optimizers = [wrap(peer) for peer in peers]
 
     def step(optimizer, weight, loss):

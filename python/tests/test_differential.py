@@ -80,7 +80,7 @@ def test_most_trainers_nans_cost_the_others_no_step(swarm_of, together):
 
     def step(optimizer, gradient):
         (weight := optimizer.part.module.weight).grad = torch.full((1, 4), gradient)
-        optimizer.step()
+        optimizer.step(loss=1)
         return weight.unique().tolist()
 
     optimizers = together(wrap, peers)

@@ -44,7 +44,7 @@ def train(optimizer, steps):
         optimizer.zero_grad()
         inputs = torch.randn(3, 16)
         (model(inputs) - inputs[:, :4]).square().mean().backward()
-        optimizer.step()
+        optimizer.step(loss=1)
     return parameters_to_vector(model.parameters()).detach()
 
 
@@ -170,7 +170,7 @@ while optimizer.next_step <= 30:
     optimizer.zero_grad()
     inputs = torch.randn(8, 96)
     (model(inputs) - inputs).square().mean().backward()
-    optimizer.step()
+    optimizer.step(loss=1)
 """
 
 

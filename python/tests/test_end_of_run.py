@@ -29,7 +29,7 @@ optimizer = swarmweave.torch.Optimizer(peer, model, optimizer)
 while optimizer.steps < 11:
     optimizer.zero_grad()
     model(torch.randn(3, 64)).square().mean().backward()
-    optimizer.step(weight=3)
+    optimizer.step(weight=3, loss=1)
 safetensors.torch.save_file(model.state_dict(), "final.safetensors")
 model.weight.data.zero_()  # what a script does after its loop is not the run's
 """

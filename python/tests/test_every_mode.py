@@ -106,7 +106,7 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
             guessed_from[weight] = last if optimizer.next_step > optimizer.steps + 1 else None
             backward(model, peer.dir.name, optimizer.updates if mode == "local steps" else optimizer.next_step)
             time.sleep(0.01)
-            receipt = optimizer.step(weight=weight)
+            receipt = optimizer.step(weight=weight, loss=1)
             if peer is faults.peer and faults.strike(model, receipt):
                 model, optimizer = wrap(mode, peer := faults.peer)
         optimizer.load_state_dict({})  # which ends a round that is under way, and takes back any local steps

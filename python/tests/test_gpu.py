@@ -72,7 +72,7 @@ def test_data_parallel_training_with_a_joiner(swarm_of, together, way, caplog):
     def step(model, optimizer):
         optimizer.zero_grad()
         model(inputs.to(model[0].weight.device)).square().mean().backward()
-        optimizer.step()
+        optimizer.step(loss=1)
 
     def train(trainer, last=12):
         while trainer[1].steps < last:

@@ -8,7 +8,7 @@ from torch import nn
 
 import bad_volunteers
 import swarmweave
-from swarmweave.torch import Optimizer, activations, sizes
+from swarmweave.torch import DiLoCo, Optimizer, activations, sizes
 from swarmweave.torch.passes import Job, Passes, Work
 
 
@@ -73,7 +73,7 @@ def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_o
     assert (dees.keys() & range(11, 15), dees[18].weight) == (set(), 2)
 
 
-@pytest.mark.parametrize("losses", [(3, 7), (None, None)], ids=["told", "untold"])
+@pytest.mark.parametrize("losses", [(3, 7), (0, 0)], ids=["told", "untold"])
 def test_a_peer_that_turns_to_other_data_counts_in_every_step(swarm_of, together, losses):
     names = ["ada", "ben", "cai", "dee"]
     swarm, *peers = swarm_of(None, *names)
@@ -89,13 +89,45 @@ def test_a_peer_that_turns_to_other_data_counts_in_every_step(swarm_of, together
     assert "dee is a suspect since step 12" in swarm.control("status")
 
 
+def local_steps(peer):
+    model = nn.Linear(64, 64, bias=False)
+    inner, outer = (torch.optim.SGD(model.parameters(), lr=0.1) for _ in range(2))
+    return DiLoCo(peer, model, inner, outer, local_steps=1)
+
+
+@pytest.mark.parametrize("make", [wrap, local_steps])
+def test_a_step_without_a_loss_is_refused_and_either_cure_works(swarm_of, together, make):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai")
+    optimizers = together(make, peers)
+
+    def step(optimizer, *closure, **told):
+        optimizer.param_groups[0]["params"][0].grad = torch.randn(64, 64)
+        return optimizer.step(*closure, **told)
+
+    before = optimizers[0].param_groups[0]["params"][0].clone()
+    with pytest.raises(swarmweave.Error, match=r"step\(loss=loss\).*set --guard off"):
+        step(optimizers[0])
+    assert not peers[0].status().begun and torch.equal(optimizers[0].param_groups[0]["params"][0], before)
+    assert together(lambda optimizer: step(optimizer, loss=2).loss, optimizers) == [2] * 3
+    assert together(lambda optimizer: step(optimizer, lambda: torch.tensor(3.0)).loss, optimizers) == [3] * 3
+    swarm.control("set", guard="off")
+    assert together(lambda optimizer: step(optimizer).count, optimizers) == [3] * 3
+
+
+def test_only_a_small_trial_may_go_without_losses(swarm_of):
+    assert wrap(swarm_of(None, "ada")[1]).step()
+    _, alone = swarm_of(None, "ada", production=True)
+    with pytest.raises(swarmweave.Error, match="guard needs"):
+        wrap(alone).step()
+
+
 def test_a_peer_whose_gradients_are_absurd_is_suspended(swarm_of, together):
     _, *peers = swarm_of(None, "ada", "ben", "cai")
 
     def train(optimizer, name, factor):
         while optimizer.steps < 15:
             optimizer.part.module.weight.grad = gradient(name, optimizer.next_step) * factor
-            optimizer.step(weight=2)
+            optimizer.step(weight=2, loss=1)
 
     with pytest.raises(swarmweave.Suspended, match="its gradients are far larger"):
         together(train, together(wrap, peers), ["ada", "ben", "cai"], [1, 1, 65536])

@@ -17,7 +17,7 @@ def wrap(peer):
 def step(optimizer):
     optimizer.zero_grad()
     optimizer.part.module(torch.randn(3, 500)).square().mean().backward()
-    optimizer.step()
+    optimizer.step(loss=1)
 
 
 def test_a_joiner_that_is_too_slow_learns_which_deadline_would_do(swarm_of, together, caplog):

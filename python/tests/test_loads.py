@@ -30,7 +30,7 @@ def sgd(model, lr=0.01):
 def take_step(model, optimizer, **options):
     optimizer.zero_grad()
     (model.weight.square() / 2).sum().backward()  # the gradient is the weight that it was computed on
-    return optimizer.step(**options)
+    return optimizer.step(loss=1, **options)
 
 
 def train(model, optimizer, until):
@@ -349,7 +349,7 @@ def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swa
             assert time.monotonic() < deadline
             optimizer.zero_grad()
             model(torch.randn(3, 4)).square().mean().backward()
-            if (receipt := optimizer.step()) and receipt.step > 4 and peer is peers[2]:
+            if (receipt := optimizer.step(loss=1)) and receipt.step > 4 and peer is peers[2]:
                 ends.append(receipt.step + 3)
         optimizer.load_state_dict({})  # which ends a round that is under way
         return model.weight[0].tolist()

@@ -61,7 +61,7 @@ def wrap(mode, peer, hook):
     def step():
         optimizer.zero_grad()
         loss(part.module, optimizer.next_step, ord(peer.dir.name[0])).backward()
-        optimizer.step()
+        optimizer.step(loss=1)
 
     return optimizer, step
 

@@ -53,7 +53,7 @@ def loss_of(model, step, name):
 def step(optimizer, name):
     optimizer.zero_grad()
     loss_of(optimizer.part.module, optimizer.steps + 1, name).backward()
-    return optimizer.step()
+    return optimizer.step(loss=1)
 
 
 def train(together, last_step, **optimizers):
@@ -415,7 +415,7 @@ def configured(peer, activation, way, lr=0.001):
     last = trainer.steps + 2
     while trainer.steps < last:
         loss_of(part.module, 0, "ada").backward()
-        trainer.step()
+        trainer.step(loss=1)
     return trainer.steps
 
 

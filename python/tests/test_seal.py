@@ -45,7 +45,7 @@ def train(optimizer, steps, before_step=lambda step, model: None):
             before_step(optimizer.steps + 1, model)
         optimizer.zero_grad()
         model(3 + 2 * torch.randn(32, 256).to(next(model.parameters()))).square().mean().backward()
-        optimizer.step()
+        optimizer.step(loss=1)
     return {name: tensor.clone() for name, tensor in model.state_dict().items()}
 
 
@@ -201,7 +201,7 @@ def work(optimizer, steps, *, weight=1):
         optimizer.zero_grad()
         if weight:
             model((torch.randn(512, 256) + CENTRES) * SIZES).square().mean().backward()
-        optimizer.step(weight=weight)
+        optimizer.step(weight=weight, loss=1)
 
 
 def assert_near(state, norm):
@@ -357,7 +357,7 @@ def train_as(kind, peer, model, steps):
     while wrapper.steps < steps:
         if kind != "stage":
             model(torch.randn(4, 256)).mean().backward()
-        wrapper.step()
+        wrapper.step(loss=1)
     return wrapper
 
 

@@ -38,7 +38,7 @@ def train_whole(peer, index):
         inputs, labels = batch(optimizer.steps, index, 1 + 2 * index)
         optimizer.zero_grad()
         torch.nn.functional.mse_loss(part.module(inputs), labels).backward()
-        optimizer.step(weight=len(inputs))
+        optimizer.step(weight=len(inputs), loss=1)
     return {"weight": part.module.weight.tolist()}
 
 

@@ -89,7 +89,7 @@ def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, to
             time.sleep(0.1 if name == "ben" else 0.01)
             while name == "ben" and optimizer.steps >= 8 and peer.status().step < 12:  # he sleeps through some steps
                 time.sleep(0.1)
-            receipt = optimizer.step()
+            receipt = optimizer.step(loss=1)
             pause(optimizer.steps, receipt)
         return model
 
@@ -326,7 +326,7 @@ def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm
                 spoilt = outer.state[model[0].bias]["momentum_buffer"].add_(1).numel()
             optimizer.zero_grad()
             loss_of(model, sample).backward()
-            receipt = optimizer.step()
+            receipt = optimizer.step(loss=1)
             pause(optimizer.steps, receipt)
         return model
 
@@ -385,7 +385,7 @@ def test_status_names_a_slow_trainer(swarm_of, together):
         while optimizer.steps < 2:
             loss_of(model, ord(peer.dir.name[0])).backward()
             time.sleep(5 if peer.dir.name == "eve" else 0)
-            optimizer.step()
+            optimizer.step(loss=1)
 
     together(train, peers)
     assert "the trainer of eve" in swarmweave.daemon.run("status", dir=swarm.dir / "coordinator-0")
@@ -407,7 +407,7 @@ def test_overlap_learns_with_a_target_through_a_late_join(swarm_of, together, wa
             optimizer.zero_grad()
             loss_of(model, next(samples)).backward()
             time.sleep(0.01)
-            receipt = optimizer.step()
+            receipt = optimizer.step(loss=1)
             pause(optimizer.steps, receipt)
         return model
 
@@ -432,7 +432,7 @@ def test_a_refused_change_does_not_come_back_through_the_inner_momentum(swarm_of
         while optimizer.steps < LAST:
             optimizer.zero_grad()
             (loss_of(model, next(samples)) * (spikes.pop() if spikes and optimizer.next_step == 4 else 1)).backward()
-            optimizer.step()
+            optimizer.step(loss=1)
         return model.weight.abs().max()
 
     assert max(together(train, peers)) < 2

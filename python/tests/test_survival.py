@@ -28,7 +28,7 @@ def wrap(peer, **options):
 def take_step(model, optimizer, scale=1.0):
     optimizer.zero_grad()
     (scale * model(torch.randn(2, 4)).square().mean()).backward()
-    return optimizer.step()
+    return optimizer.step(loss=1)
 
 
 def train(model, optimizer, until):

@@ -163,7 +163,7 @@ def test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding(swarm_of
         while optimizer.steps < 6:
             optimizer.zero_grad()
             optimizer.part.module(torch.randn(3, 4).bfloat16()).square().mean().backward()
-            optimizer.step()
+            optimizer.step(loss=1)
 
     together(train, together(wrap, peers))
     assert [(r.step, d.name) for r in swarm.receipts() for d in r.dropped if d.reason == "diverged"] == [(4, "eve")]
