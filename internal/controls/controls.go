@@ -41,6 +41,8 @@ type Change struct {
 	Withdraws []Waiver `json:"withdraws,omitempty"`
 	// Objection is an archive's, and pauses a run that is running.
 	Objection *pb.Verdict `json:"-"`
+	// Harm is the guard's finding, and does so too.
+	Harm *pb.Harm `json:"-"`
 	// BackedUp has, by stage, its last step before a backup was made and its last step after.
 	BackedUp map[uint32][2]uint64 `json:"backed_up,omitempty"`
 	// BackingUp reserves the steps between which a backup that is about to be made will end. Releases takes that back.
@@ -111,7 +113,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.Waivers = append(next.Waivers, &pb.Waiver{Id: w.ID, Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs, Rewinds: w.Rewinds, Accepts: w.Accepts})
 	}
 	if c.State != nil && *c.State == pb.Controls_STATE_RUNNING {
-		next.Objections = nil
+		next.Objections, next.IsHarmUnanswered = nil, false
 		for _, v := range old.GetObjections() {
 			next.Objections = append(next.Objections, marked(v, false))
 		}
@@ -121,7 +123,10 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), marked(c.Objection, true))
 		next.State = cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil {
+	if c.Harm.GetStep() > next.Harm.GetStep() {
+		next.Harm, next.IsHarmUnanswered, next.State = c.Harm, true, cmp.Or(next.State, pb.Controls_STATE_PAUSED)
+	}
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Harm != nil || c.Begins != nil {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	} else if len(c.Withdraws) > 0 {
 		next.Waivers = slices.DeleteFunc(slices.Clone(old.GetWaivers()), c.withdraws)

@@ -53,14 +53,14 @@ func (r *Record) health(now time.Time, o Overview) Health {
 	if o.Archive != nil && o.Archive.Warning != "" {
 		archives = []string{o.Archive.Warning}
 	}
+	accusations, remarks := r.accusations(o.Suspects)
 	if halt := r.halt(now, o.Step); halt != nil {
-		halt.Concerns = slices.Concat(r.objections(), halt.Concerns, r.losses(), r.checkpointStrains(), r.archiveStrains(), archives)
+		halt.Concerns = slices.Concat(r.objections(), r.harms(), halt.Concerns, accusations, r.losses(), r.checkpointStrains(), r.archiveStrains(), archives)
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
-	accusations, remarks := r.accusations(o.Suspects)
 	strains := slices.Concat(r.objections(), r.setbacks(), accusations, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
-	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks, archives)...)}
+	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks, r.editionsLoss(), archives)...)}
 	switch {
 	case len(stalls) > 0:
 		health.Verdict = Stalled

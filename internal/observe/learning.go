@@ -73,7 +73,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 	}
 	if loss := receipt.Totals().Loss; loss != nil && (len(r.lossCurve) == 0 || r.lossCurve[len(r.lossCurve)-1].Step < round.Step) {
 		r.lossCurve = push(r.lossCurve, Loss{round.Step, *loss}, mostLosses)
-		r.trend.add(round.Step, *loss)
+		r.trend.add(round.Step, receipt.Edition.GetNumber(), *loss)
 	}
 }
 

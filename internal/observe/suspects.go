@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -49,10 +50,35 @@ func (r *Record) suspects() (suspects []Suspect) {
 }
 
 func (r *Record) framerOf(record *pb.Guard_Record) string {
-	id := guard.MainCause(record)
-	if id == 0 {
-		return ""
+	if id := guard.MainCause(record); id != 0 {
+		return r.nameOf(id)
 	}
+	return ""
+}
+
+// harms says why the guard has paused the run, until the organiser resumes it.
+func (r *Record) harms() []string {
+	const mostNamed = 5
+	if !r.lastPlan.GetControls().GetIsHarmUnanswered() {
+		return nil
+	}
+	harm, what := r.lastPlan.Controls.Harm, "loss"
+	if harm.IsOfNorms {
+		what = "gradients' norm, which stands in as the trainers tell no loss,"
+	}
+	var names []string
+	for _, id := range harm.Suspects[:min(len(harm.Suspects), mostNamed)] {
+		names = append(names, r.nameOf(id))
+	}
+	if more := len(harm.Suspects) - len(names); more > 0 {
+		names = append(names, counted(more, "other suspect"))
+	}
+	return []string{fmt.Sprintf("The guard has paused the run: the %s has kept rising since step %d, from %.4g to %.4g, with %s counting in full. "+
+		"Put out whoever is at fault with `swarmweave revoke`, or else lower the learning rate. Then %s, and run `swarmweave resume`.",
+		what, harm.GoodStep, harm.From, harm.To, strings.Join(names, " and "), r.wayBackTo(harm.GoodStep))}
+}
+
+func (r *Record) nameOf(id uint64) string {
 	who := whoIs(id, cmp.Or(r.peers[id], &Peer{}).Name)
 	return cmp.Or(who.Name, who.ID)
 }

@@ -69,6 +69,26 @@ func TestALossThatStopsFallingIsNotHealthy(t *testing.T) {
 	wantHealth(t, r, observe.Strained, "The loss has not fallen")
 }
 
+func TestOtherDataInAnEditionIsNoSetback(t *testing.T) {
+	r := staged.New(1, 3)
+	train(r, 300, falling, nil)
+	for range 40 {
+		train(r, 10, func(step float64) float64 { return 2 + falling(step-300) }, func(receipt *pb.Receipt) { receipt.Edition = &pb.Edition{Number: 1} })
+		if wantHealth(t, r, observe.Healthy, ""); r.Overview().Step < 330 {
+			wantHealth(t, r, observe.Healthy, "before edition 1")
+		}
+	}
+	train(r, 5, func(float64) float64 { return 9 }, func(receipt *pb.Receipt) { receipt.Edition = &pb.Edition{Number: 1} })
+	wantHealth(t, r, observe.Strained, "after step 700")
+}
+
+func TestALossThatFallsAfterAJumpIsNoPlateau(t *testing.T) {
+	r := staged.New(1, 3)
+	train(r, 400, falling, nil)
+	train(r, 100, func(step float64) float64 { return 4 - (step-400)/60 }, nil)
+	wantHealth(t, r, observe.Healthy, "")
+}
+
 func TestSuspectsAreNamed(t *testing.T) {
 	r := staged.New(1, 3)
 	with := func(g *pb.Guard) func(*pb.Receipt) { return func(receipt *pb.Receipt) { receipt.Guard = g } }

@@ -680,7 +680,7 @@ type Guard_Record struct {
 	OddSinceStep uint64 `protobuf:"varint,427,opt,name=odd_since_step,json=oddSinceStep,proto3" json:"odd_since_step,omitempty"`
 	// What it is named for, by those steps.
 	Oddity Offence `protobuf:"varint,560,opt,name=oddity,proto3,enum=swarmweave.v1.Offence" json:"oddity,omitempty"`
-	// It is named for its direction, by the evidence below.
+	// The evidence below has been enough to name it, and has not come down to 0 since.
 	Opposes bool `protobuf:"varint,561,opt,name=opposes,proto3" json:"opposes,omitempty"`
 	// If it is a suspect: the last step in which it had a seat.
 	SeatedStep uint64 `protobuf:"varint,562,opt,name=seated_step,json=seatedStep,proto3" json:"seated_step,omitempty"`

@@ -142,7 +142,7 @@ func Suspicion(record *pb.Guard_Record) (offence pb.Offence, sinceStep uint64) {
 	switch {
 	case IsAlarming(record):
 		return record.Offence, record.SinceStep
-	case record.Opposes:
+	case record.Opposes || record.Evidence >= tellingEvidence:
 		return pb.Offence_OFFENCE_DIRECTION, record.EvidenceStep
 	case record.Oddity != pb.Offence_OFFENCE_UNSPECIFIED:
 		return record.Oddity, record.OddSinceStep

@@ -20,8 +20,10 @@ import (
 
 func (s *stage) isGuardOff() bool { return s.plan.GetControls().GetUnguarded() }
 
-// needsLoss is false in a pipeline, where only the last stage has a loss, and in a stage that has no majority to judge by.
-func (s *stage) needsLoss() bool { return !s.isGuardOff() && !s.isPipelined() && len(s.seats) >= 3 }
+// needsLoss is false in a pipeline, where only the last stage has a loss, and in a trial that has no majority to judge by.
+func (s *stage) needsLoss() bool {
+	return !s.isGuardOff() && !s.isPipelined() && (len(s.seats) >= 3 || controls.IsProduction(s.settings, s.plan.GetControls()))
+}
 
 // isGuarded is true if at least half of the hand-ins are gradients.
 func (s *stage) isGuarded() bool {
@@ -77,6 +79,22 @@ func (s *stage) membersElsewhere() map[uint64]bool {
 		}
 	}
 	return ids
+}
+
+func (s *stage) guardsElsewhere() []*pb.Guard {
+	others := those(s.stages, func(other *stage) bool { return other != s })
+	return each(others, func(other *stage) *pb.Guard { return guard.Of(other.last) })
+}
+
+// misweighed blames nobody straight after an abort. A stage whose script weighs wrongly would lose all its peers, and then their successors.
+func (s *stage) misweighed() map[int][]uint64 {
+	blamed := map[int][]uint64{}
+	for _, seat := range s.seats {
+		if s.isPipelined() && s.last.GetAborted() == "" && seat.stint().Misweighed != nil {
+			blamed[seat.index] = seat.stint().Misweighed.Others
+		}
+	}
+	return blamed
 }
 
 // isKeptApart is true of a seat that may have spoilt another owner's results, while that one can own in its place.
@@ -163,14 +181,24 @@ func (s *stage) noteGuard(receipt *pb.Receipt) {
 	}
 	var measures []guard.Measure
 	receipt.Guard, measures = s.guard.Close(s.guarded(), guard.Outcome{
-		Digest: receipt.Digest,
-		Moved:  s.membersElsewhere(),
+		Digest: receipt.Digest, Edition: receipt.Edition.GetNumber(), Misweighed: s.misweighed(),
+		Moved: s.membersElsewhere(), Revoked: s.revoked, Elsewhere: s.guardsElsewhere(),
 		Lifted: func(one *pb.Suspension) bool { return s.revoked[one.Id] || controls.Lifts(s.controls, one) },
 	})
 	for _, member := range receipt.Members {
 		measure := measures[s.seatOf[member.Id].index]
 		member.Size, member.Agreement = measure.Size, measure.Agreement
 	}
+}
+
+// Harm returns what a stage's guard has found, for which the run should pause, or nil. It is returned until the controls have it.
+func (c *Conductor) Harm() *pb.Harm {
+	for _, s := range c.stages {
+		if harm := s.last.GetGuard().GetHarm(); harm.GetStep() > c.controls.GetHarm().GetStep() && !c.controls.GetUnguarded() {
+			return harm
+		}
+	}
+	return nil
 }
 
 // noteSuspensions has those of every stage's last receipt hold.

@@ -382,7 +382,7 @@ func (s *stage) announce(now time.Time) {
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(),
 		Edition: s.plan.Controls.GetEdition(), Changing: controls.IsChanging(s.plan.Controls),
 		LearningRateFactor: s.plan.Controls.GetLearningRateFactor(), NeedsLoss: s.needsLoss(),
-		RunState:           s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),
+		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),
 	}
 	s.share(func(all *shared) {
 		all.serial++

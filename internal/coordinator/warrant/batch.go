@@ -2,7 +2,6 @@ package warrant
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
@@ -50,9 +49,8 @@ func compareBatches(step Step) (why string, inquire crew.Inquiry) {
 		return fmt.Sprintf("only %d of %d microbatches were done, and a step needs half", count, first.Microbatches), crew.WhoSplit
 	}
 	// A trainer may have left a microbatch out without saying so.
-	const rounding = 1e-6
 	for _, stage := range step.Stages {
-		if want, own := first.ClaimedWeight(), stage.Receipt.ClaimedWeight(); math.Abs(own-want) > rounding*want {
+		if want, own := first.ClaimedWeight(), stage.Receipt.ClaimedWeight(); !crew.WeighAlike(own, want) {
 			return fmt.Sprintf("the stages have counted different microbatches, of weight %g and %g", want, own), crew.WhoMisweighed
 		}
 	}

@@ -101,7 +101,7 @@ func (s sheet) learning(l observe.Learning) {
 
 func (s sheet) guard(o observe.Overview) {
 	atWork := slices.DeleteFunc(slices.Clone(o.Suspects), func(suspect observe.Suspect) bool { return suspect.SuspendedStep > 0 })
-	s.gauge("suspects", "Peers that are on their way to a suspension.", float64(len(atWork)))
+	s.gauge("suspects", "Peers that the guard names, and that still count.", float64(len(atWork)))
 	s.flag("loss_jumped", "1 while the loss is far above its best.", o.Learning.GoodStep > 0)
 }
 

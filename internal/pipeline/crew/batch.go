@@ -22,6 +22,8 @@ type Worker struct {
 	Microbatches uint32
 
 	IsMember, DidMicrobatches bool
+	// Blame is what an inquiry has found of its weight, or nil.
+	Blame *Blame
 }
 
 // Backward has the microbatches whose backward pass counts.

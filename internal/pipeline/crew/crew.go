@@ -33,6 +33,8 @@ type Stint struct {
 	WasAway bool
 	// HasSplit says why the stages' counts differ, if this peer may be the cause.
 	HasSplit string
+	// Misweighed is what is held against its weight, or nil.
+	Misweighed *Blame
 
 	handIn uint64
 	sum    *pb.Sum // of that hand-in
