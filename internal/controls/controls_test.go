@@ -36,3 +36,18 @@ func TestWhatNoRunCouldFollowIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestEachHarmPausesARunOnce(t *testing.T) {
+	harm := controls.Change{Harm: &pb.Harm{Step: 7}}
+	paused := harm.After(&pb.Controls{Waivers: []*pb.Waiver{{ToStep: 1}}})
+	if !controls.Halt(paused) || !paused.IsHarmUnanswered || len(paused.Waivers) != 1 {
+		t.Errorf("it leaves %v", paused)
+	}
+	resumed := controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}.After(paused)
+	if again := harm.After(resumed); controls.Halt(again) || again.IsHarmUnanswered {
+		t.Errorf("after a resume it leaves %v", again)
+	}
+	if stopped := harm.After(&pb.Controls{State: pb.Controls_STATE_STOPPED}); stopped.State != pb.Controls_STATE_STOPPED {
+		t.Errorf("a stopped run becomes %v", stopped)
+	}
+}

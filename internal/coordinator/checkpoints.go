@@ -90,10 +90,10 @@ func (c *Coordinator) tendCheckpoints(t *term) {
 		return
 	}
 	var unread []*pb.Position
-	var objection *pb.Verdict
+	var pause controls.Change
 	c.drive(t, func(time.Time) {
 		t.conductor.FirstWeights(firsts)
-		unread, objection = t.conductor.Unread(), t.conductor.Objection()
+		unread, pause.Objection, pause.Harm = t.conductor.Unread(), t.conductor.Objection(), t.conductor.Harm()
 	})
 	for _, at := range unread {
 		if receipt, err := c.ledger.ReceiptAtHand(ctx, at.Stage, at.Step); err == nil {
@@ -102,12 +102,16 @@ func (c *Coordinator) tendCheckpoints(t *term) {
 			c.drive(t, func(time.Time) { t.conductor.Miss(at) })
 		}
 	}
-	if objection == nil {
+	switch {
+	case pause.Objection != nil:
+		c.log.Warn("the archive has computed another state than the volunteers, so the run pauses: see `swarmweave status`",
+			"stage", pause.Objection.Compared.Stage, "step", pause.Objection.Compared.Step, "difference", pause.Objection.Detail)
+	case pause.Harm != nil:
+		c.log.Warn("the model keeps getting worse while a suspect counts, so the run pauses: see `swarmweave status`", "step", pause.Harm.Step)
+	default:
 		return
 	}
-	c.log.Warn("the archive has computed another state than the volunteers, so the run pauses: see `swarmweave status`",
-		"stage", objection.Compared.Stage, "step", objection.Compared.Step, "difference", objection.Detail)
-	if paused, err := c.ledger.ChangeControls(ctx, controls.Change{Objection: objection}.After); err == nil {
+	if paused, err := c.ledger.ChangeControls(ctx, pause.After); err == nil {
 		c.drive(t, func(time.Time) { t.conductor.Control(paused) })
 	}
 }

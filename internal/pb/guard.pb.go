@@ -1111,7 +1111,7 @@ type Guard_Trend struct {
 	Steps uint32  `protobuf:"varint,5,opt,name=steps,proto3" json:"steps,omitempty"`
 	// The sum of the open block.
 	Block float32 `protobuf:"fixed32,6,opt,name=block,proto3" json:"block,omitempty"`
-	// The block from which it has risen, with its last step. Then the same of the last of so many rises since.
+	// The lowest block, and the last step before the first rise from that. Then the last of so many rises, and its step.
 	Low           float32 `protobuf:"fixed32,7,opt,name=low,proto3" json:"low,omitempty"`
 	LowStep       uint64  `protobuf:"varint,8,opt,name=low_step,json=lowStep,proto3" json:"low_step,omitempty"`
 	High          float32 `protobuf:"fixed32,9,opt,name=high,proto3" json:"high,omitempty"`

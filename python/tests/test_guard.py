@@ -20,6 +20,15 @@ def test_real_training_goes_on_without_a_bad_volunteer(attack, peers, stages):
     assert outcome.loss < 3.4  # from 5.7
 
 
+def test_the_run_pauses_before_a_slip_from_the_first_step_ruins_the_model():
+    outcome = bad_volunteers.run(bad_volunteers.Trial(3, steps=120, attack="times -10", turn=1, noise=0.05))
+    (bad,), seen = outcome.bad, outcome.watch
+    assert list(seen.named) == [bad] and not seen.unnamed and not outcome.suspended
+    assert f"with {bad} counting in full" in seen.advice
+    assert all(f"swarmweave {cure}" in seen.advice for cure in ("revoke", "rewind --to", "resume"))
+    assert outcome.loss < 3.4  # from 5.7
+
+
 def wrap(peer):
     model = nn.Linear(64, 64, bias=False)
     nn.init.eye_(model.weight)
@@ -87,6 +96,22 @@ def test_a_peer_that_turns_to_other_data_counts_in_every_step(swarm_of, together
     together(train, together(wrap, peers), names)
     assert [len(receipt.members) for receipt in swarm.receipts()] == [4] * 24
     assert "dee is a suspect since step 12" in swarm.control("status")
+
+
+def test_a_flipped_sign_and_zeros_in_a_stage_of_three_are_named(swarm_of, together):
+    names = ["ada", "ben", "cai"]
+    swarm, *peers = swarm_of(None, *names, noise=0.05)
+
+    def train(optimizer, name, factor):
+        while optimizer.steps < 40:
+            optimizer.part.module.weight.grad = gradient(name, optimizer.next_step) * factor
+            optimizer.step(weight=2, loss=3)
+
+    together(train, together(wrap, peers), names, [1, -1, 0])
+    status, listed = swarm.control("status"), swarm.control("peers")
+    for words in "its gradients keep pointing against", "its gradients are all zeros":
+        assert words in status and words in listed
+    assert "ben is a suspect" in status and "cai is a suspect since step 1," in status
 
 
 def local_steps(peer):

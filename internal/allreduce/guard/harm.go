@@ -91,6 +91,8 @@ func follow(t *pb.Guard_Trend, step uint64, value float64) (hasRisen bool) {
 	case block > t.High+margin:
 		t.High, t.HighStep, t.Rises = block, step, t.Rises+1
 		return true
+	case t.Rises == 0:
+		t.LowStep = step
 	}
 	return false
 }

@@ -113,7 +113,7 @@ func (c *Conductor) reconsider(now time.Time) {
 func (c *Conductor) heed(now time.Time, objections []warrant.Objection) {
 	for _, objection := range objections {
 		for _, suspect := range objection.Suspects {
-			suspect.HasSplit = objection.Why // before any receipt passes sentence
+			suspect.HasSplit, suspect.Misweighed = objection.Why, suspect.Blame // before any receipt passes sentence
 		}
 	}
 	for _, objection := range objections {

@@ -38,6 +38,9 @@ const (
 	scales    vice = "multiplies its gradient by -10"
 	swamps    vice = "multiplies its gradient by 100"
 	flips     vice = "multiplies its gradient by -1" // as honest data of the other label can
+	ruins     vice = "multiplies its gradient by -1, and all losses rise"
+	idles     vice = "hands in zeros"
+	doubles   vice = "claims twice its weight"
 	boasts    vice = "claims 50 times its weight"
 	negates   vice = "negates the means of its slices"
 	overflows vice = "passes on values of ten times the size"
@@ -46,12 +49,12 @@ const (
 // A RogueTally counts what only that story has.
 type RogueTally struct {
 	// LeftOut counts hand-ins.
-	LeftOut, Suspended, Reinstated int
+	LeftOut, Suspended, Reinstated, Paused int
 }
 
 func (t *RogueTally) add(other RogueTally) {
 	t.LeftOut, t.Suspended = t.LeftOut+other.LeftOut, t.Suspended+other.Suspended
-	t.Reinstated += other.Reinstated
+	t.Reinstated, t.Paused = t.Reinstated+other.Reinstated, t.Paused+other.Paused
 }
 
 type rogue struct {
@@ -59,11 +62,12 @@ type rogue struct {
 	vice     vice
 	fromStep uint64
 	// suspensions are those that the ledger has, until they are lifted.
-	suspensions map[uint64]*pb.Suspension
-	wasOut      map[uint64]bool
-	badSteps    map[uint64]bool
-	caught      int // the steps in which enough others saw it at its vice
-	wildPasses  map[pass]bool
+	suspensions          map[uint64]*pb.Suspension
+	wasOut               map[uint64]bool
+	badSteps             map[uint64]bool
+	caught               int    // the steps in which enough others saw it at its vice
+	countedIn, countedAs uint64 // the last of those, and its key in that
+	wildPasses           map[pass]bool
 }
 
 // newRogue is nobody's machine until brewRogue gives it one.
@@ -84,17 +88,20 @@ func (w *world) chooseGuarded() {
 // chooseRogues overrules what was chosen for a training story, and returns the number of peers.
 func (w *world) chooseRogues(seed uint64) int {
 	vices := []vice{scales, boasts, negates, overflows, swamps, negates, flips}
+	if seed/uint64(len(vices))%2 == 1 {
+		vices[0], vices[1], vices[6] = idles, doubles, ruins
+	}
 	w.rogue = newRogue(vices[seed%uint64(len(vices))], 8+w.Uint64N(4))
 	w.chunkValues = 512
 	w.layout = w.chunked()
 	w.layout.Values = (12 + w.IntN(6)) * w.layout.ChunkValues
 	s := w.settings
 	s.Values, s.Stages, s.Pipeline, s.GroupMax, s.GroupMin = uint64(w.layout.Values), 1, nil, 64, 16
-	if w.rogue.vice != flips && w.chance(0.3) {
+	if !w.rogue.opposes() && w.chance(0.3) {
 		s.GroupMax, s.GroupMin = 4, 1
 	}
 	w.stateBytes, w.isLong, w.climate = 4*w.bulkValues(), false, pick(w.dice, stormy, stormy, casualties)
-	if w.rogue.vice == overflows || (w.rogue.vice != flips && w.chance(0.25)) {
+	if w.rogue.vice == overflows || w.rogue.vice == doubles || (!w.rogue.opposes() && w.chance(0.25)) {
 		s.Stages, s.Pipeline, w.climate = 2, &pb.Pipeline{Microbatches: 20, ActivationBytes: uint32(4 * w.bulkValues())}, stormy
 		if w.looksAhead {
 			w.chooseAhead(seed)
@@ -104,8 +111,10 @@ func (w *world) chooseRogues(seed uint64) int {
 	return 5 + w.IntN(4)
 }
 
+func (r *rogue) opposes() bool { return r.vice == flips || r.vice == ruins }
+
 func (w *world) roguesLast() time.Duration {
-	if w.rogue.vice == flips {
+	if w.rogue.opposes() || w.rogue.vice == doubles {
 		return 200 * time.Second
 	}
 	return 60 * time.Second
@@ -141,8 +150,10 @@ func (m *machine) plausible(data []byte, stage uint32, step uint64, weight float
 		factor = -10
 	case m.indulges(swamps, step):
 		factor = 100
-	case m.indulges(flips, step):
+	case m.indulges(flips, step), m.indulges(ruins, step):
 		factor = -1
+	case m.indulges(idles, step):
+		factor = 0
 	case m.w.rogue.vice == honest: // some batches are harder than others
 		factor = math.Exp(0.4 * m.w.NormFloat64())
 	}
@@ -150,10 +161,32 @@ func (m *machine) plausible(data []byte, stage uint32, step uint64, weight float
 		value := factor * (0.15*common.NormFloat64() + m.w.NormFloat64()/math.Sqrt(weight))
 		binary.LittleEndian.PutUint32(data[i:], math.Float32bits(float32(value)))
 	}
-	if m.indulges(boasts, step) {
+	switch {
+	case m.indulges(boasts, step):
 		return 50 * weight
+	case m.indulges(doubles, step):
+		return 2 * weight
 	}
 	return weight
+}
+
+// loss is what every trainer tells, as all have like data.
+func (r *rogue) loss() float32 {
+	if r.vice == ruins {
+		return 3 + 0.2*float32(len(r.badSteps))
+	}
+	return 3
+}
+
+// pauseFor does as package coordinator does. The organiser resumes the run, and puts nobody out.
+func (w *world) pauseFor(harm *pb.Harm) {
+	w.say("world", "the run is paused, as the loss has risen from %g to %g", harm.From, harm.To)
+	if r := w.rogue; r.vice != ruins || !slices.ContainsFunc(harm.Suspects, func(id uint64) bool { return w.byID[id] == r.machine }) {
+		w.judge.violate(noneWronged, "the run is paused for %v", harm)
+	}
+	w.controls = controls.Change{Harm: harm}.After(w.controls)
+	w.tally.Paused++
+	w.after(time.Second, func() { w.controls = controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}.After(w.controls) })
 }
 
 // forged is what a part store gives back. A lying owner's has the means of its slices negated, so all get the same false result.
@@ -189,7 +222,7 @@ func (p *peer) measure(shift *station.Shift, at pass, task station.Task) {
 func (r *rogue) isExcused(drop *pb.Drop) bool { return r != nil && r.wasOut[drop.Id] }
 
 func (r *rogue) hasBoasted(m *pb.Receipt_Member, in *pb.Receipt) bool {
-	return r != nil && r.vice == boasts && r.badSteps[in.Step] && r.machine.name == m.Name
+	return r != nil && (r.vice == boasts || r.vice == doubles) && r.badSteps[in.Step] && r.machine.name == m.Name
 }
 
 // checkGuard holds a stored receipt against the suspensions so far, and those against the rogue's deeds.
@@ -235,7 +268,7 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 
 // misdeeds counts the steps in which a machine has done what no honest one does.
 func (j *judge) misdeeds(m *machine) (steps int) {
-	if rogue := j.w.rogue; m == rogue.machine && rogue.vice != flips {
+	if rogue := j.w.rogue; m == rogue.machine && !rogue.opposes() && rogue.vice != idles {
 		steps = len(rogue.badSteps)
 	}
 	for key, offers := range j.offers {
@@ -261,10 +294,28 @@ func (j *judge) checkLeftOut(r *pb.Receipt, drop *pb.Drop) {
 func (j *judge) checkRogue(r *pb.Receipt, m *pb.Receipt_Member) {
 	rogue := j.w.rogue
 	weighty := len(slices.DeleteFunc(slices.Clone(r.Members), func(other *pb.Receipt_Member) bool { return other.Weight == 0 }))
+	if rogue.vice == idles && weighty > 1 {
+		j.checkZerosNamed(r, m)
+	}
 	if j.w.climate == stormy || weighty < 4 || (rogue.vice != scales && rogue.vice != swamps) {
 		return
 	}
 	if rogue.caught++; rogue.vice == swamps || rogue.caught > 1 {
 		j.violate(rogueKept, "%s %s, and counts in step %d, its bad step number %d", m.Name, rogue.vice, r.Step, rogue.caught)
+	}
+}
+
+// checkZerosNamed is for a step in which the rogue's zeros count beside another's gradient. Three in a row must name it, and every later one.
+func (j *judge) checkZerosNamed(r *pb.Receipt, m *pb.Receipt_Member) {
+	rogue := j.w.rogue
+	if rogue.countedIn+1 != r.Step || rogue.countedAs != m.Id {
+		rogue.caught = 0
+	}
+	rogue.caught, rogue.countedIn, rogue.countedAs = rogue.caught+1, r.Step, m.Id
+	isNamed := func(record *pb.Guard_Record) bool {
+		return record.Id == m.Id && record.Oddity == pb.Offence_OFFENCE_ZEROS
+	}
+	if rogue.caught >= 3 && !slices.ContainsFunc(r.Guard.GetRecords(), isNamed) {
+		j.violate(rogueKept, "%s has handed in zeros in %d steps up to step %d, and is not named", m.Name, rogue.caught, r.Step)
 	}
 }

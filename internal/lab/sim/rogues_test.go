@@ -16,6 +16,23 @@ func TestTheGuardWrongsNobodyInStormsWithStates(t *testing.T) {
 	runSeeds(t, States.WithGuard(), *seeds/20)
 }
 
+func TestADoubledWeightIsSuspendedAndARuinousSignPausesTheRun(t *testing.T) {
+	t.Parallel()
+	const doubling, ruining, period = 8, 13, 14
+	var tally RogueTally
+	for round := range uint64(3) {
+		for _, seed := range []uint64{doubling + period*round, ruining + period*round} {
+			result := Run(seed, nil, Rogues)
+			if tally.add(result.RogueTally); result.Violation != nil {
+				t.Errorf("seed %d: %v", seed, result.Violation)
+			}
+		}
+	}
+	if tally.Suspended == 0 || tally.Paused == 0 {
+		t.Errorf("the guard has done too little: %+v", tally)
+	}
+}
+
 func TestRogueSeeds(t *testing.T) {
 	t.Parallel()
 	for _, story := range []Story{Rogues, Rogues.WithTarget()} {

@@ -174,6 +174,9 @@ func (t *term) readLedger() {
 		if objection := t.conductor.Objection(); objection != nil {
 			w.object(objection)
 		}
+		if harm := t.conductor.Harm(); harm.GetStep() > w.controls.GetHarm().GetStep() {
+			w.pauseFor(harm)
+		}
 		w.endStalls(t)
 		w.attend(t)
 		w.beginEdition(t)

@@ -306,7 +306,7 @@ func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, in
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
 		if input.Sketch, input.Trains = t.sketch(c.model), w.rogue != nil; input.Trains {
-			input.Loss = new(float32(3)) // all have like data
+			input.Loss = new(w.rogue.loss())
 		}
 		w.judge.shown(p, c.model)
 	}
