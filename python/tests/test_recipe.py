@@ -415,7 +415,7 @@ def configured(peer, activation, way, lr=0.001):
     last = trainer.steps + 2
     while trainer.steps < last:
         loss_of(part.module, 0, "ada").backward()
-        trainer.step(loss=1)
+        trainer.step()
     return trainer.steps
 
 

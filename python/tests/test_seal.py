@@ -357,7 +357,7 @@ def train_as(kind, peer, model, steps):
     while wrapper.steps < steps:
         if kind != "stage":
             model(torch.randn(4, 256)).mean().backward()
-        wrapper.step(loss=1)
+        wrapper.step()
     return wrapper
 
 

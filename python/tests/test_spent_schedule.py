@@ -16,7 +16,7 @@ def with_schedule(model, rate):
 def step(model, optimizer):
     optimizer.zero_grad()
     model(torch.ones(3, 4)).square().mean().backward()
-    optimizer.step(loss=1)
+    optimizer.step()
 
 
 @pytest.mark.parametrize("rate", [0.1, torch.tensor(0.1)], ids=["number", "tensor"])
