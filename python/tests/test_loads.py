@@ -27,10 +27,10 @@ def sgd(model, lr=0.01):
     return torch.optim.SGD(model.parameters(), lr=lr)
 
 
-def take_step(model, optimizer, **options):
+def take_step(model, optimizer, loss=1, **options):
     optimizer.zero_grad()
     (model.weight.square() / 2).sum().backward()  # the gradient is the weight that it was computed on
-    return optimizer.step(loss=1, **options)
+    return optimizer.step(loss=loss, **options)
 
 
 def train(model, optimizer, until):
