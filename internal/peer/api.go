@@ -61,7 +61,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 		return
 	}
 	if err == nil && (request.Op == trainer.OpTrial || request.Op == trainer.OpPipeline) {
-		c.conclude(c.work(conn, hangUp))
+		c.conclude(c.work(hangUp))
 		return
 	}
 	c.watchCaller = func() {
@@ -126,9 +126,4 @@ func checkRequest(r trainer.Request) error {
 		return fmt.Errorf("there is no op %q", r.Op)
 	}
 	return nil
-}
-
-// failure is an error that a trainer is told as it is.
-func failure(code, format string, args ...any) *trainer.Error {
-	return &trainer.Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }

@@ -16,14 +16,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// An archivist is the part of a peer that only an archive has. It drives package archiver, and is the host of its shelves.
+// An archivist is the part of a peer that only an archive has. It is the vault of the core's archive, and the host of its shelves.
 type archivist struct {
 	*Peer
 	store archivestore.Store
@@ -31,12 +31,11 @@ type archivist struct {
 	lacksRecords bool
 
 	// Guarded by the peer's lock.
-	copies   *archiver.Archive
-	stages   []*holdings
-	settings *pb.Settings
+	archive *core.Archive
+	copies  *archiver.Archive // its
+	stages  []*holdings
 	// isProduction is what the folder says, for `export`.
 	isProduction bool
-	restored     bool
 	disk         diskRecord
 	// scriptCame says that the first stage's has been at work in this life, and so has left any files for the exports.
 	scriptCame bool
@@ -71,7 +70,8 @@ func (p *Peer) newArchivist() *archivist {
 	if err := a.store.LabelCompanions(); err != nil { // on a full disk, it must still serve what it has
 		a.log.Error("cannot note which edition the model's files are of; check the archive's disk, and start it again", "error", err)
 	}
-	a.copies = archiver.New(p.member, vector.ChunkValues, a, records...)
+	a.archive = p.core.NewArchive(a, replica.Mandate{HasScript: p.config.Script != nil, TrustedStep: p.config.TrustedStep}, records)
+	a.copies = a.archive.Copies
 	return a
 }
 
@@ -91,21 +91,16 @@ func (a *archivist) checkFolder() error {
 
 func (a *archivist) NewStage(index uint32) (*shelf.Shelf, *replica.Replica) {
 	store := a.storeOf(a.store, ofStates)
-	h := a.newHoldings(a, store, filepath.Join(a.store.ScriptDir(index), "swarmweave-"+firstweights.FileName))
-	h.store, h.checked, h.onReceipt = store, true, a.jot // its socket opens only once the folder has been read
+	h := a.newHoldings(store, filepath.Join(a.store.ScriptDir(index), "swarmweave-"+firstweights.FileName))
+	h.Holdings, h.onReceipt = a.archive.AddStage(time.Now(), a, h.do), a.jot // its socket opens only once the folder has been read
 	h.marked.Store(true)
 	footing, err := a.store.Footing(index)
 	if err != nil { // its second computations then begin only with its own checkpoints, whose records say as much
 		a.log.Error("cannot read what the archive's state rests on; check its disk", "stage", index, "error", err)
 	}
-	a.instruct(h)
 	h.Stand(footing, func(next *pb.Footing) error { return a.noteWrite(a.store.SetFooting(index, next)) })
 	a.stages = append(a.stages, h)
-	return h.shelf, h.Replica
-}
-
-func (a *archivist) instruct(h *holdings) {
-	h.Instruct(replica.Mandate{HasScript: a.config.Script != nil, IsRefused: h.refusal != "", TrustedStep: a.config.TrustedStep})
+	return h.Shelf, h.Replica
 }
 
 func (a *archivist) newFile(k kind, s *pb.Snapshot) (member.File, error) {
@@ -168,16 +163,8 @@ func (a *archivist) HistoryBytes(heldBytes uint64) uint64 {
 	return archiver.DefaultHistoryBytes(heldBytes, freeBytes)
 }
 
-// summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.
-func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
-	if !a.restored {
-		return &pb.ArchiveReport{HasScript: a.config.Script != nil}
-	}
-	report := a.copies.Report(now)
+func (a *archivist) Assess(now time.Time, report *pb.ArchiveReport) {
 	a.scriptCame = a.scriptCame || (len(report.Stages) > 0 && report.Stages[0].Computes)
-	// One with another recipe can make no first weights, so nobody is to wait for them.
-	isRefused := func(h *holdings) bool { return h.refusal != "" }
-	report.HasScript = a.config.Script != nil && !slices.ContainsFunc(a.stages, isRefused)
 	for _, at := range a.copies.Objections() { // before the run hears of them, and somebody exports
 		_ = a.noteWrite(a.store.Objections().Put(at))
 	}
@@ -187,25 +174,25 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 	report.ExportStep, report.ExportedUpTo, report.Exports = a.disk.exportStep, a.disk.exportedUpTo, a.config.Exporter.Report()
 	report.Trouble = a.disk.trouble()
 	a.copies.Assess(report.Trouble, a.disk.states, a.disk.results)
-	return report
 }
 
-func (a *archivist) heed(order *pb.Order) {
-	if !a.restored || len(order.ArchiveAdvice) == 0 {
+func (a *archivist) Condition() archiver.Disk {
+	return archiver.Disk{Full: a.disk.isFailing(), Unread: a.unread.Load() > 0}
+}
+
+// noteTerms has the folder say whether the run is in production.
+func (a *archivist) noteTerms(order *pb.Order) {
+	if !a.archive.IsRestored || len(order.ArchiveAdvice) == 0 {
 		return
 	}
-	a.settings = cmp.Or(order.ArchiveAdvice[0].Settings, a.settings)
-	if is := controls.IsProduction(a.settings, nil); a.settings != nil && is != a.isProduction && a.noteWrite(a.store.SetProduction(is)) == nil {
-		a.isProduction = is
+	settings := cmp.Or(order.ArchiveAdvice[0].Settings, a.archive.Settings)
+	isProduction := controls.IsProduction(settings, nil)
+	if settings == nil || isProduction == a.isProduction {
+		return
 	}
-	a.copies.Heed(order.ArchiveAdvice, archiver.Disk{Full: a.disk.isFailing(), Unread: a.unread.Load() > 0})
-	for _, advice := range order.ArchiveAdvice {
-		a.noteAddresses(advice.Peers)
+	if err := a.noteWrite(a.store.SetProduction(isProduction)); err == nil {
+		a.isProduction = isProduction
 	}
-	for _, h := range a.stages { // which may be other archives. One that it cannot dial is never asked.
-		a.noteAddresses(h.shelf.Holders())
-	}
-	a.announce()
 }
 
 // keep copies every stage until ctx ends.
@@ -220,7 +207,7 @@ func (a *archivist) keep(ctx context.Context) {
 	stages, areIndependent := 0, false
 	for ; stages == 0; ring(a.reportBell) {
 		a.mu.Lock()
-		a.restored, stages = true, a.copies.Stages()
+		a.archive.IsRestored, stages = true, a.copies.Stages()
 		areIndependent = stages > 1 && !a.copies.IsPipelined()
 		changed := a.changed
 		a.mu.Unlock()
@@ -268,17 +255,7 @@ func awaitChange(ctx context.Context, changed <-chan struct{}) bool {
 func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 	for {
 		a.mu.Lock()
-		now := time.Now()
-		work, _ := a.copies.Next(now, stage) // a failed write has been noted, and is tried again
-		a.noteAddresses(work.Asked)
-		for _, holder := range work.Asked {
-			a.connect(now, []uint64{holder.Id})
-		}
-		if work.Seal != nil {
-			a.running.Go(func() { a.sealDeposit(work.Seal) })
-		}
-		a.instruct(a.stages[stage])
-		a.stages[stage].tend(now)
+		a.archive.Tend(time.Now(), stage)
 		changed := a.changed
 		a.mu.Unlock()
 		if !awaitChange(ctx, changed) {
@@ -287,10 +264,9 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 	}
 }
 
+func (a *archivist) Seal(d *archiver.Deposit) { a.running.Go(func() { a.sealDeposit(d) }) }
+
 func (a *archivist) sealDeposit(d *archiver.Deposit) {
 	err := d.File.(archivedFile).Keep()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.copies.Deposited(d, err == nil)
-	ring(a.reportBell)
+	a.tell(func(time.Time) { a.archive.Deposited(d, err == nil) })
 }

@@ -130,7 +130,7 @@ func (a *archivist) scrub(ctx context.Context) {
 		stages, records := slices.Clone(a.stages), a.copies.Records()
 		a.mu.Unlock()
 		for _, h := range stages {
-			a.scrubShelf(ctx, h.shelf, turn)
+			a.scrubShelf(ctx, h.Shelf, turn)
 		}
 		a.scrubRecords(records)
 		rest = max(scrubEvery, scrubRest*time.Since(began))
@@ -173,7 +173,7 @@ func (a *archivist) scrubRecords(records []*pb.Checkpoint) {
 	a.mu.Lock()
 	stages := a.stages[:a.copies.Stages()]
 	spare := slices.DeleteFunc(receipts, func(r *pb.Receipt) bool {
-		return held[r.History] || int(r.Stage) >= len(stages) || stages[r.Stage].shelf.Receipt(r.Step).GetHistory() == r.History
+		return held[r.History] || int(r.Stage) >= len(stages) || stages[r.Stage].Shelf.Receipt(r.Step).GetHistory() == r.History
 	})
 	a.mu.Unlock()
 	a.store.Receipts().Remove(spare...)

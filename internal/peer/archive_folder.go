@@ -115,7 +115,7 @@ func (a *archivist) judgeAll(ctx context.Context, files []*checkpointstore.File,
 func (a *archivist) hasRecent(stage uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return int(stage) < len(a.stages) && len(a.stages[stage].shelf.States()) >= recentStates
+	return int(stage) < len(a.stages) && len(a.stages[stage].Shelf.States()) >= recentStates
 }
 
 // restoreFile takes up a file of the ledger's history, if it is whole or its fetch can go on.

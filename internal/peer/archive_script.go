@@ -37,7 +37,7 @@ func (a *archivist) keepScript(ctx context.Context, stage uint32) {
 	away := func(context.Context) time.Duration {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		return h.attendance.away(time.Now())
+		return h.Away(time.Now())
 	}
 	volunteer.Keep(ctx, func(ctx context.Context) error { return a.config.Script(ctx, dir) }, away, a.log.With("stage", stage))
 }
@@ -71,12 +71,12 @@ func (a *archivist) statusOf(h *holdings) *trainer.Status {
 	status := a.status()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	status.Archive, status.Stage, status.Step = true, slices.Index(a.stages, h), h.shelf.Advice().GetGoal().GetStep()+1
-	status.Values, status.Alignment = a.settings.GetValues(), allreduce.LayoutOf(a.settings, vector.ChunkValues).Alignment()
-	if lengths := a.settings.GetStageValues(); status.Stage < len(lengths) {
+	status.Archive, status.Stage, status.Step = true, slices.Index(a.stages, h), h.Shelf.Advice().GetGoal().GetStep()+1
+	status.Values, status.Alignment = a.archive.Settings.GetValues(), allreduce.LayoutOf(a.archive.Settings, vector.ChunkValues).Alignment()
+	if lengths := a.archive.Settings.GetStageValues(); status.Stage < len(lengths) {
 		status.Values = lengths[status.Stage]
 	}
-	a.showEdition(status, h)
+	h.ShowEdition(time.Now(), status)
 	status.Joined, status.Ready = status.Values > 0, status.Values > 0
 	return status
 }

@@ -78,13 +78,13 @@ func TestAFetchedFileCountsOnlyIfItsDiskGivesItBack(t *testing.T) {
 
 func TestTheStepToExportIsNotLostBeforeItsDamageIsKnown(t *testing.T) {
 	a, now := isolatedPeer(t).newArchivist(), time.Now()
-	a.restored, a.disk.exportStep, a.disk.doubtedAt = true, new(uint64(16)), now
+	a.archive.IsRestored, a.disk.exportStep, a.disk.doubtedAt = true, new(uint64(16)), now
 	a.unread.Add(1) // a read of that step's file has failed, so it counts for nothing, and is read again
-	if report := a.summary(now); report.GetExportStep() != 16 {
+	if report := a.archive.Report(now); report.GetExportStep() != 16 {
 		t.Errorf("between the two reads it reports %v", report)
 	}
 	a.unread.Add(-1)
-	if report := a.summary(now); report.ExportStep != nil {
+	if report := a.archive.Report(now); report.ExportStep != nil {
 		t.Errorf("after both it reports %v", report)
 	}
 }

@@ -12,24 +12,19 @@ import (
 // A trainer says which stage its values are for, and which outcome they rest on. It may leave out only what has one
 // possible answer: journal/580-a-trainer-says-what-it-has.md.
 
-// basis is the step whose outcome a request rests on, or nil.
-func (c *call) basis() *pb.Position {
-	if c.State == nil && c.Stage != nil && c.Op == trainer.OpAverage {
-		return &pb.Position{Stage: *c.Stage, Step: c.Step - 1}
-	}
-	return position(c.State)
-}
-
 // checkTrainer refuses a trainer that has another recipe, or whose weights may be of a lost step.
 func (c *call) checkTrainer() error {
-	if err := c.checkAccepted(); err != nil {
-		return err
+	c.mu.Lock()
+	refusal := c.held.Refusal()
+	c.mu.Unlock()
+	if refusal != nil {
+		return refusal
 	}
 	return c.checkHistory()
 }
 
 func (c *call) checkHistory() error {
-	at := c.basis()
+	at := c.request().Basis()
 	if at.GetStep() == 0 || c.History == trainer.NoHistory {
 		return nil
 	}
@@ -64,9 +59,9 @@ func (c *call) checkMark(at *pb.Position) error {
 // restore or a forced start.
 func (c *call) checkUnnamed(at *pb.Position) error {
 	var doubtfulFrom uint64
-	err := c.await(func(time.Time) (bool, error) {
+	err := c.await(func(time.Time) bool {
 		doubtfulFrom = c.dossier.term.GetDoubtfulFrom()
-		return c.epoch != 0, nil // until a conductor is heard, the term may be an earlier life's
+		return c.core.Epoch() != 0 // until a conductor is heard, the term may be an earlier life's
 	})
 	if err != nil || doubtfulFrom == 0 {
 		return err
@@ -81,40 +76,4 @@ func (c *call) checkUnnamed(at *pb.Position) error {
 	}
 	return failure(trainer.CodeLostHistory, "step %d of stage %d may have been decided twice, as the run was restored or forced, and the trainer does not show "+
 		"that it goes on from that step and not from a lost one. Keep a copy of the weights, and %s", at.Step, at.Stage, cure)
-}
-
-// needsStage is true of a hand-in that says nothing of its stage, though it has something that belongs to one.
-func (c *call) needsStage() bool {
-	return c.State == nil && c.Stage == nil && (c.Weight > 0 || c.History != "")
-}
-
-// checkStageless binds such a hand-in to the only stage that it can be for, or refuses it. The peer must have a schedule.
-func (c *call) checkStageless() error {
-	if !c.needsStage() {
-		return nil
-	}
-	c.mu.Lock()
-	s, tasked := c.member.Schedule(), c.tasked[c.Step%2]
-	c.mu.Unlock()
-	switch {
-	case !s.HasSiblings:
-		c.Stage = new(s.Stage)
-	case tasked.GetStep() == c.Step:
-		c.Stage = new(tasked.Stage)
-	case s.Pipelined && c.Weight > 0:
-		return failure(trainer.CodeStale, "this peer has given out no microbatches of step %d since it started: throw the gradient away, and ask for them", c.Step)
-	default:
-		return failure(trainer.CodeBadRequest, "this run has several stages, and may move a peer at any time: give each `average` the `stage` "+
-			"that its values are for, as `status` names it (in Go, set the client's Stage)")
-	}
-	return c.checkHistory()
-}
-
-// checkMissed is for a hand-in whose step a stage has committed without this peer. Its trainer is about to go on from there.
-func (c *call) checkMissed(stage uint32) error {
-	if c.needsStage() {
-		c.Stage = &stage
-		return c.checkHistory()
-	}
-	return c.checkStageOf(stage)
 }

@@ -69,14 +69,14 @@ func TestAllThatAPeerHoldsForOthersHasOneBudget(t *testing.T) {
 	}
 	schedule.Seats = append(schedule.Seats, &pb.Seat{Id: me})
 	p.member.Follow(now, schedule)
-	p.station.Follow(now, &pb.Course{Plan: 1, Step: 1, Stages: 2, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes}})
+	p.core.Station.Follow(now, &pb.Course{Plan: 1, Step: 1, Stages: 2, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes}})
 	before, last := liveBytes(), int64(0)
 	for _, kind := range []wire.Kind{wire.Part, wire.Kept, wire.Result, wire.Activation} {
 		for i := range uint32(chunks) {
 			from := uint64(1 + i%senders)
 			f := wire.Frame{Kind: kind, Plan: 1, Step: 1, Attempt: 2, Chunk: i, Name: 7, Weight: 1, Payload: payload, Checksum: vector.Checksum(payload)}
 			if f.Routing = (wire.Routing{From: from, To: from + 1}); kind.IsPipeline() {
-				p.station.Receive(now, from, f)
+				p.core.Station.Receive(now, from, f)
 			} else {
 				p.member.Receive(now, from, f)
 			}

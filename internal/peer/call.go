@@ -6,20 +6,18 @@ import (
 	"net"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/transport/control"
-	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/peer/core"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const (
-	// No call hangs: it ends when no coordinator has conducted this peer for this long.
-	conductorPatience = 90 * time.Second
-	// A peer that was away needs a moment to learn how far its stage has come.
-	catchUpPatience = 5 * time.Second
-	// What has no bell is looked at again, or tried again, after this long.
-	retryAfter = 250 * time.Millisecond
-)
+// What has no bell is looked at again, or tried again, after this long.
+const retryAfter = core.RetryAfter
+
+var failure = core.Failure
 
 // A call is one request of a trainer, until its final reply.
 type call struct {
@@ -32,14 +30,24 @@ type call struct {
 	emit        func(trainer.Reply)
 	conn        net.Conn
 	began       time.Time
-	askedAt     time.Time             // when it last asked about first weights
-	first       *pb.FirstWeightsReply // the answer to that
-	expected    []*pb.Tensor          // in that answer
-	notice      string                // what it has told the trainer, if anything
-	remindedAt  time.Time             // when it last told it of its rest
-	sum         uint64                // of the result that it has delivered
-	zeros       bool                  // that stands in for one that no trainer may have
-	given       string                // the name of its input, once that has been read
+
+	flow     *core.Call            // once it is driven. The lock guards it.
+	bench    *workbench            // nil unless it is for microbatches
+	reply    trainer.Reply         // the files that the final one is to name
+	askedAt  time.Time             // when it last asked about first weights
+	first    *pb.FirstWeightsReply // the answer to that
+	expected []*pb.Tensor          // in that answer
+	sum      uint64                // of the result that it has delivered
+	zeros    bool                  // that stands in for one that no trainer may have
+}
+
+// request is the call's, as the core takes it.
+func (c *call) request() core.Request {
+	return core.Request{
+		Op: c.Op, Step: c.Step, Trainer: replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last},
+		Stage: c.Stage, NamesHistory: c.History != "", Weight: c.Weight, Loss: c.Loss, LearningRateFactor: c.LearningRateFactor,
+		Idle: c.Idle, Repeats: c.Repeats, Trainers: int(c.Trainers),
+	}
 }
 
 // run serves any request in which the trainer has no tasks to do.
@@ -55,19 +63,98 @@ func (c *call) run() (trainer.Reply, error) {
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err
 	}
-	c.noteState()
+	c.markState()
 	c.dropApplied()
 	switch c.Op {
 	case trainer.OpSave:
 		return trainer.Reply{}, c.save()
 	case trainer.OpCatchUp:
-		reply, err := c.catchUp()
-		return reply, c.unlessStopped(err)
-	case trainer.OpAverage:
-		return c.average()
-	default:
-		return c.result()
+		c.lendState(nil)
 	}
+	end := c.drive()
+	reply := c.reply
+	reply.HandIn, reply.Given = nameOf(end.HandIn), nameOf(end.Given)
+	reply.Current, reply.Save, reply.SaveMayWait = end.Current, end.Save, end.SaveMayWait
+	if end.Receipt != nil {
+		reply.Receipt = view.Receipt(end.Receipt)
+	}
+	if end.IsCounted {
+		reply.Counted = c.namesIn(end.HandIn)
+	}
+	return reply, end.Err
+}
+
+// nameOf is empty for no hand-in.
+func nameOf(handIn uint64) string {
+	if handIn == 0 {
+		return ""
+	}
+	return identity.FormatID(handIn)
+}
+
+// drive does what the core's call needs, without the lock, until that is over.
+func (c *call) drive() core.Finish {
+	request := c.request()
+	c.tell(func(now time.Time) { c.flow = c.held.Begin(now, request) })
+	for {
+		c.mu.Lock()
+		action := c.flow.Advance(time.Now())
+		changed := c.changed
+		c.mu.Unlock()
+		if end, isOver := action.(core.Finish); isOver {
+			return end
+		}
+		if err := c.do(action, changed); err != nil {
+			c.tell(func(now time.Time) { c.flow.Abandon(now, err) })
+		}
+	}
+}
+
+func (c *call) do(action core.Action, changed <-chan struct{}) error {
+	switch action := action.(type) {
+	case core.Wait:
+		return c.wait(changed)
+	case core.Notify:
+		c.emit(trainer.Reply{Event: action.Event, Notice: action.Notice, HandIn: nameOf(action.HandIn), Given: nameOf(action.Given)})
+	case core.CheckHistory:
+		c.Stage = &action.Stage
+		return c.checkHistory()
+	case core.ReadReceipt:
+		return c.readOutcome(action)
+	case core.AskFirst:
+		err := c.askAboutFirst(action.Request)
+		c.tell(func(time.Time) { c.flow.Answered(c.first) })
+		return err
+	case core.Inspect:
+		return c.handIn(action)
+	case core.Compute:
+		c.bench.give(action)
+	case core.Audit:
+		c.audit(action.Results)
+	case core.Deliver:
+		return c.deliver(action)
+	case core.Load:
+		return c.load(action)
+	case core.Initialise:
+		return c.initialise(action.Leg)
+	}
+	return nil
+}
+
+// wait returns once something may have changed.
+func (c *call) wait(changed <-chan struct{}) error {
+	var tasks <-chan struct{}
+	if c.bench != nil {
+		tasks = c.taskBells[c.Step%2]
+	}
+	select {
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	case <-changed:
+	case <-tasks:
+	case <-time.After(retryAfter):
+	}
+	return nil
 }
 
 // conclude sends the final reply.
@@ -84,105 +171,37 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	c.emit(reply)
 }
 
-func (c *call) meetTrainer() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.member.MeetTrainer()
-}
-
-// await calls check, with the lock held, whenever something may have changed, until it is done or fails.
-func (c *call) await(check func(now time.Time) (done bool, err error)) error {
-	return c.awaitOr(nil, check)
-}
-
-// awaitOr is await with one more reason to check.
-func (c *call) awaitOr(bell <-chan struct{}, check func(now time.Time) (done bool, err error)) error {
-	tick := time.NewTicker(retryAfter)
-	defer tick.Stop()
+// await calls check, with the lock held, whenever something may have changed, until it is done or the core ends the wait.
+func (c *call) await(check func(now time.Time) (done bool)) error {
+	request := c.request()
+	var held *core.Holdings
+	if c.held != nil { // or else the call is the peer's own
+		held = c.held.Holdings
+	}
 	for {
 		c.mu.Lock()
-		done, err := false, c.futility()
-		if err == nil {
-			done, err = check(time.Now())
+		now := time.Now()
+		err := c.core.Futility(request, held)
+		done := err == nil && check(now)
+		if err == nil && !done {
+			err = c.core.Timeout(now, c.began, c.Step)
 		}
-		changed, pacedAt := c.changed, c.pacedAt
+		changed := c.changed
 		c.mu.Unlock()
 		if done || err != nil {
 			return err
 		}
-		if min(time.Since(c.began), time.Since(c.lines.LastOrderAt())) > conductorPatience {
-			return failure(trainer.CodeUnavailable, "no coordinator has answered for %v; check the connection, then ask for step %d again", conductorPatience, c.Step)
-		}
-		if !pacedAt.IsZero() && min(time.Since(c.began), time.Since(pacedAt)) > conductorPatience {
-			return failure(trainer.CodeUnavailable, "the coordinators have had no place for this peer for %v; ask for step %d again. "+
-				"If the run was restored or forced, they have lost steps: restart this peer and its trainer", conductorPatience, c.Step)
-		}
-		select {
-		case <-c.ctx.Done():
-			return c.ctx.Err()
-		case <-changed:
-		case <-bell:
-		case <-tick.C:
+		if err := c.wait(changed); err != nil {
+			return err
 		}
 	}
-}
-
-// futility is the error of a call that nothing will come of, or nil.
-func (c *call) futility() error {
-	if c.stranded {
-		return errStranded
-	}
-	if c.suspended != "" {
-		return failure(trainer.CodeSuspended, "this peer is out of the run: %s", c.suspended)
-	}
-	if c.lines.News().LedgerIsOld {
-		return errOldLedger
-	}
-	if s := c.member.Schedule(); s != nil && s.RunState == pb.Controls_STATE_STOPPED && c.Step >= s.Step {
-		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d: there is nothing left to train", s.Step-1)
-	}
-	return c.checkEdition()
-}
-
-// unlessStopped turns "ask again" into "stopped" once the run has ended, as those who could answer have then left.
-func (c *call) unlessStopped(err error) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var failed *trainer.Error
-	if s := c.member.Schedule(); s != nil && s.RunState == pb.Controls_STATE_STOPPED && errors.As(err, &failed) && failed.Code == trainer.CodeUnavailable {
-		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d. This trainer does not have that step's model, "+
-			"so get it from the organiser (%s)", s.Step-1, failed.Message)
-	}
-	return err
-}
-
-// awaitStep waits until the peer has a stage, and the stage is at most one step short of the call's.
-func (c *call) awaitStep() (layout vector.Layout, err error) {
-	var informedAt time.Time
-	err = c.await(func(now time.Time) (bool, error) {
-		s := c.member.Schedule()
-		if s != nil && c.Step <= s.Step+1 {
-			layout = s.Layout
-			return true, nil
-		}
-		if s == nil || informedAt.IsZero() || now.Sub(c.pacedAt) > control.SeekAfter {
-			informedAt = now
-		} else if now.Sub(informedAt) > catchUpPatience {
-			if err := c.checkStageOf(s.Stage); err != nil {
-				return false, err
-			}
-			return false, failure(trainer.CodeWrongStep, "the stage is at step %d, not %d: steps go up by one, and status names the next", s.Step, c.Step)
-		}
-		return false, nil
-	})
-	return layout, err
 }
 
 // awaitNews waits until anything changes, or for a moment.
 func (c *call) awaitNews() error {
 	waited := false
-	return c.await(func(time.Time) (done bool, _ error) {
+	return c.await(func(time.Time) (done bool) {
 		done, waited = waited, true
-		return done, nil
+		return done
 	})
 }

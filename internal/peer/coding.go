@@ -40,12 +40,12 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 		return c.Output, nil
 	}
 	var ready *member.Decoding
-	err := c.await(func(now time.Time) (bool, error) {
+	err := c.await(func(now time.Time) bool {
 		if result.AwaitsCheck(now) {
-			return false, nil
+			return false
 		}
 		ready = result.TakeDecoding(receipt)
-		return true, nil
+		return true
 	})
 	if err != nil {
 		return "", err
@@ -101,23 +101,6 @@ type summer struct {
 func (s *summer) WriteAt(data []byte, offset int64) (int, error) {
 	s.sum.Add(vector.Sum(data, int(offset/vector.ValueBytes)))
 	return s.WriterAt.WriteAt(data, offset)
-}
-
-// checkEarly begins to read back a large result that is nearly whole. A small one takes no time after the commit.
-func (p *Peer) checkEarly() {
-	const largeBytes = 1 << 30
-	check := p.member.BeginCheck(time.Now(), largeBytes)
-	if check == nil {
-		return
-	}
-	p.running.Go(func() {
-		defer quick.Hurry()()
-		passed := check.Run()
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		check.End(time.Now(), passed)
-		p.announce()
-	})
 }
 
 // keepDecoded makes room among the decoded results for one more, and returns its path.

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 )
 
@@ -60,16 +59,6 @@ func (p *Peer) keepReading(ctx context.Context, read func() error) {
 			err = read()
 		}
 	})
-}
-
-// admitUnread has a report say that the disk may have more, lest steps be given up on this peer's word.
-func (p *Peer) admitUnread(report *pb.Report) {
-	unread := !p.state.checked || p.unread.Load() > 0 || p.state.doubted > 0 || p.member.HasSpoilt()
-	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
-		if standing != nil {
-			standing.Unread, standing.DiskLimitBytes = unread, uint64(p.config.DiskBytes)
-		}
-	}
 }
 
 // A taker decides what becomes of a file that has been read.

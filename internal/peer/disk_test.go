@@ -33,7 +33,7 @@ func peerWithAState(t *testing.T) (*Peer, string) {
 func (p *Peer) offersAState() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.state.tend(time.Now())
+	p.state.Tend(time.Now())
 	return len(p.state.Standing(time.Now()).GetSaves()) == 1
 }
 
@@ -127,7 +127,7 @@ func TestAResultIsServedAgainOnceItsReadsWork(t *testing.T) {
 	if p.member.Decide(&pb.Receipt{Step: 7, Tag: 1, Digest: digest[:]}); p.has(7, digest) {
 		t.Fatal("it is offered while it cannot be read")
 	}
-	if p.state.Use(); !p.newReport(time.Now()).Standing.Unread {
+	if p.state.Use(); !p.nextReport().Standing.Unread {
 		t.Error("the peer says that it has nothing more")
 	}
 	file.fails.Store(false)
@@ -152,7 +152,7 @@ func TestAPeerThatIsStillCheckingItsStatesSaysThatItMayHaveMore(t *testing.T) {
 	p, _ := peerWithAState(t)
 	files := p.openSnapshots()
 	defer files[0].Close()
-	if !p.newReport(time.Now()).Standing.GetUnread() {
+	if !p.nextReport().Standing.GetUnread() {
 		t.Error("it reports an empty disk")
 	}
 }
@@ -182,7 +182,7 @@ func TestACheckpointThatCouldNotBeReadIsOfferedThoughItsStepWasSavedAgain(t *tes
 	second, contents, err := p.state.store.Save(input, int64(len("other")), &pb.Mark{Step: 1}, nil, func() error { return nil })
 	testkit.Check(t, err)
 	p.state.restore(second, contents)
-	p.state.shelf.Heed(&pb.Advice{Goal: &pb.Position{Step: 1}, Checkpoints: []*pb.Named{{Source: &pb.Source{Snapshot: unread.Snapshot}}}})
+	p.state.Shelf.Heed(&pb.Advice{Goal: &pb.Position{Step: 1}, Checkpoints: []*pb.Named{{Source: &pb.Source{Snapshot: unread.Snapshot}}}})
 	p.examine(t.Context(), unread, false, p.state.restore)
 	p.offersAState()
 	if data, err := os.ReadFile(path); string(data) != "the only copy" || len(p.nextReport().Standing.Saved) != 1 {
@@ -207,16 +207,16 @@ func TestAReplayedResultIsSynced(t *testing.T) {
 	testkit.Check(t, err)
 	p.working, p.results = t.Context(), store
 	receipt := &pb.Receipt{Step: 7, Values: 1, Digest: digest[:]}
-	p.state.shelf.Heed(&pb.Advice{Goal: &pb.Position{Step: 7}, Custodians: []*pb.Source_Holder{{Id: 2, Address: "127.0.0.1:1"}}})
-	p.state.shelf.Note(receipt)
+	p.state.Shelf.Heed(&pb.Advice{Goal: &pb.Position{Step: 7}, Custodians: []*pb.Source_Holder{{Id: 2, Address: "127.0.0.1:1"}}})
+	p.state.Shelf.Note(receipt)
 	p.addresses[2] = "127.0.0.1:1"
-	testkit.Must(p.state.shelf.FetchResults(time.Now(), 6, 7))
+	testkit.Must(p.state.Shelf.FetchResults(time.Now(), 6, 7))
 	chunk := make([]byte, 4)
 	p.member.Receive(time.Now(), 2, wire.Frame{Kind: wire.Kept, Step: 7, Name: digest.Short(), Payload: chunk, Checksum: vector.Checksum(chunk)})
 	testkit.Eventually(t, "the result on disk", func() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.state.tend(time.Now())
-		return p.state.shelf.Result(receipt).OnDisk
+		p.state.Tend(time.Now())
+		return p.state.Shelf.Result(receipt).OnDisk
 	})
 }

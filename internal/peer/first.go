@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"math"
 	"os"
 	"strconv"
 	"time"
@@ -106,23 +105,24 @@ type forgery struct {
 	why      error
 }
 
-// initialise has the trainer make a stage's state of step 0. There is no reply if the way must be sought again.
-func (c *call) initialise(leg replica.Leg) (*trainer.Reply, error) {
+// initialise has the trainer make a stage's state of step 0, unless the way must be sought again.
+func (c *call) initialise(leg replica.Leg) error {
 	state := &trainer.State{Stage: int(leg.At.Stage)}
 	if leg.FromOrganiser {
 		if read, err := c.readWeights(leg.At.Stage); err != nil {
-			return nil, err
+			return err
 		} else if !read {
-			return nil, c.askAboutFirst(&pb.FirstWeightsRequest{Stage: leg.At.Stage})
+			return c.askAboutFirst(&pb.FirstWeightsRequest{Stage: leg.At.Stage})
 		}
 		path, err := c.deliverWeights()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		state.Path, state.Sum = path, formatSum(c.sum)
 	}
-	c.noteLoad(leg)
-	return &trainer.Reply{State: state, Save: leg.Save, Again: leg.Again}, nil
+	c.reply = trainer.Reply{State: state, Again: leg.Again}
+	c.tell(func(time.Time) { c.flow.Loaded() })
+	return nil
 }
 
 // offerFirst proposes a state of step 0 that has just been saved, and reports whether the stage starts from it.
@@ -135,29 +135,6 @@ func (c *call) offerFirst(made *pb.Snapshot) (taken bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return err != nil || c.held.Begins(made), err // an offer that was not answered may have been taken
-}
-
-// clearState returns once the trainer may compute on its state: at step 0, when that is fixed as the stage's first.
-func (c *call) clearState() error {
-	for c.State != nil {
-		waited := time.Since(c.began)
-		if c.first.GetInUse() {
-			waited = math.MaxInt64 // another trainer has done the waiting
-		}
-		c.mu.Lock()
-		clearance := c.held.Clear(position(c.State), c.start(), waited)
-		c.mu.Unlock()
-		if clearance == (replica.Clearance{}) {
-			break
-		}
-		if clearance.Outdated {
-			return failure(trainer.CodeStale, "this peer's stage starts from other weights than the trainer has: catch up, and compute the step again")
-		}
-		if err := c.askAboutFirst(clearance.Request); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // start is the history that the trainer names, or 0.

@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -40,7 +41,7 @@ func isolatedPeer(t *testing.T) *Peer {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(resultstore.Store), 0)
-	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.results, partstore.NewBudget(1 << 20)}})
+	p.makeCore(noFiles{storage{p.results, partstore.NewBudget(1 << 20)}})
 	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, nil, p.credentials, p.config.Invite.Coordinators, p.obey)
 	p.openSnapshots()
 	t.Cleanup(p.running.Wait)
@@ -83,6 +84,7 @@ func FuzzOrders(f *testing.F) {
 			for range dice.Roll(4) {
 				dice.Message(order)
 			}
+			order.Epoch, order.Number = max(order.Epoch, p.core.Epoch()), serial // or one garbled order would overtake all the rest
 			p.obey(order)
 
 			now := time.Now()
@@ -91,11 +93,9 @@ func FuzzOrders(f *testing.F) {
 				view.Receipt(o.Receipt)
 				p.member.Fetch(now, step-1)
 			}
-			p.member.Work()
-			p.send(now)
-			p.station.Tick(now)
-			p.tick(now)
-			p.traffic(now, p.newReport(now))
+			p.core.Pump(now)
+			p.core.TickStation(now)
+			p.core.Report(now.Add(time.Duration(serial) * core.IdleBeat)) // so that each is on the beat
 			if _, err := json.Marshal(p.status()); err != nil {
 				t.Fatalf("after %v, a trainer gets no status: %v", order, err)
 			}

@@ -10,8 +10,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
-	"github.com/commonweal/swarmweave/trainer"
 )
 
 const (
@@ -22,19 +22,7 @@ const (
 	linePoll = 20 * time.Millisecond
 )
 
-var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or forced, and has lost steps that this peer has seen: "+
-	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none")
-
 var errUndone = errors.New("its step was given up")
-
-var errOldLedger = failure(trainer.CodeUnavailable, "the coordinators' ledger is older than what their peers have seen, so the run waits "+
-	"for its organiser to mend that: keep this peer's folder, and ask again later")
-
-// witness notes a receipt that the peer has been given.
-func (p *Peer) witness(receipt *pb.Receipt) {
-	p.seen.Note(history.MarkOf(receipt))
-	p.dossier.note(receipt.Testimony())
-}
 
 // strand ends the peer's part in the run. It does not exit: if it came back by itself, its trainer might never notice.
 func (p *Peer) strand() {
@@ -43,17 +31,15 @@ func (p *Peer) strand() {
 	if p.archivist != nil { // it has no trainer
 		p.quit(errors.New("the run has been restored or forced, and has lost steps that this archive has: " +
 			"export them if you want them, and then start the archive again"))
-	} else if !p.stranded {
-		p.stranded = true
-		p.log.Error(errStranded.Message)
-		p.announce()
+	} else {
+		p.core.Strand()
 	}
 }
 
 // markOf returns the mark that the ledger has for a position. It is at hand for any step that a trainer was just given.
 func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
 	c.mu.Lock()
-	mark := c.seen.Recall(at.Stage, at.Step)
+	mark := c.core.Seen.Recall(at.Stage, at.Step)
 	c.mu.Unlock()
 	if mark != nil {
 		return mark, nil
@@ -81,7 +67,7 @@ func (p *Peer) trace(ctx context.Context, snapshot *pb.Snapshot) error {
 			continue
 		}
 		c := &call{Peer: p, ctx: ctx, began: time.Now()}
-		if err := history.Trace(history.MarkOf(snapshot), c.readHistory); err == nil || isOffHistory(err) || errors.Is(err, errStranded) {
+		if err := history.Trace(history.MarkOf(snapshot), c.readHistory); err == nil || isOffHistory(err) || errors.Is(err, core.ErrStranded) {
 			return err
 		}
 	}

@@ -17,35 +17,26 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/storage/agreement"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// holdings are a shelf, the replica that leads a trainer by it, and the folder of its states. A volunteer has one,
-// and an archive one for each stage. The peer's lock guards them.
+// holdings are the core's, with the folder of their states. The peer's lock guards them.
 type holdings struct {
-	*replica.Replica
+	*core.Holdings
 	peer  *Peer
-	shelf *shelf.Shelf
 	store checkpointstore.Store
 	// weightsPath is where the organiser's weights lie until the trainer has made a state of them.
 	weightsPath string
 	// onReceipt, if set, sees each receipt that is read for the shelf. It is called without the lock.
 	onReceipt func(*pb.Receipt)
 
-	checked bool        // the files of an earlier life have been taken up
-	doubted int         // files that have just failed a read, and are being read again
-	marked  atomic.Bool // the store says on disk that the run has a state
-
-	accepted *pb.Recipe // by which the trainer was admitted, packed
-	refusal  string     // why the last recipe that a trainer gave was refused
-	// isRecalled says that the organiser has called for another edition since.
-	isRecalled bool
-	decoded    []decodedResult
-	lentState  scratch // the copy that the trainer was last given to load, or nil
-	attendance attendance
+	marked    atomic.Bool // the store says on disk that the run has a state
+	accepted  *pb.Recipe  // by which the trainer was admitted, packed
+	decoded   []decodedResult
+	lentState scratch // the copy that the trainer was last given to load, or nil
 
 	fromOrganiser bool               // the first weights are to be made from the organiser's file
 	forged        map[uint32]forgery // by stage
@@ -60,10 +51,9 @@ type stateFile interface {
 	Checked(checkpointstore.Contents) io.ReaderAt
 }
 
-func (p *Peer) newHoldings(host shelf.Host, store checkpointstore.Store, weightsPath string) *holdings {
-	h := &holdings{peer: p, shelf: shelf.New(p.member, vector.ChunkValues, host), store: store, weightsPath: weightsPath, forged: map[uint32]forgery{}}
-	h.Replica, h.store.Doubted = replica.New(time.Now(), p.member, h.shelf, p.config.isArchive()), h.doubt
-	return h
+// newHoldings leaves it to the caller to add the core's.
+func (p *Peer) newHoldings(store checkpointstore.Store, weightsPath string) *holdings {
+	return &holdings{peer: p, store: store, weightsPath: weightsPath, forged: map[uint32]forgery{}}
 }
 
 // restore shelves a file that has been read, and is of the ledger's history.
@@ -78,29 +68,22 @@ func (h *holdings) restore(file *checkpointstore.File, contents checkpointstore.
 	isWhole := contents.Sound && (file.Seal() == nil || contents.Sealed)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h.Use()
-	switch item := h.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); {
-	case !isWhole:
-		p.log.Info("resuming the fetch of a state", "step", item.Step, "held_bytes", item.HeldBytes(), "bytes", item.SizeBytes)
-		h.shelf.Resume(item)
-	case file.Origin == checkpointstore.Fetched:
-		h.shelf.Add(item, nil)
-	default:
-		h.shelf.Add(item, file.AsSave())
+	var save *pb.Save
+	if isWhole && file.Origin != checkpointstore.Fetched {
+		save = file.AsSave()
 	}
-	p.announce()
-	ring(p.reportBell)
+	h.Restore(h.Shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), isWhole, save)
 }
 
 // doubt takes a file that the shelf has let go because a read of it went wrong. The peer's lock is held.
 func (h *holdings) doubt(file *checkpointstore.File) {
 	p := h.peer
-	h.doubted++
+	h.Doubted++
 	p.running.Go(func() {
 		p.examine(p.working, file, true, h.restore)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		h.doubted--
+		h.Doubted--
 		p.announce()
 	})
 }
@@ -111,7 +94,7 @@ func (h *holdings) keep(ctx context.Context) {
 	defer tick.Stop()
 	for ctx.Err() == nil {
 		h.peer.mu.Lock()
-		h.tend(time.Now())
+		h.Tend(time.Now())
 		changed := h.peer.changed
 		h.peer.mu.Unlock()
 		select {
@@ -122,14 +105,9 @@ func (h *holdings) keep(ctx context.Context) {
 	}
 }
 
-// tend begins the chores that are due. The peer's lock is held.
-func (h *holdings) tend(now time.Time) {
-	p, chores := h.peer, h.Tick(now)
-	if len(chores.Asked) > 0 {
-		p.noteAddresses(h.shelf.Holders())
-		p.connect(now, chores.Asked)
-	}
-	p.settle()
+// do begins chores. The peer's lock is held.
+func (h *holdings) do(chores replica.Chores) {
+	p := h.peer
 	if chores.Read != nil {
 		p.running.Go(func() { h.read(chores.Read) })
 	}
@@ -152,8 +130,7 @@ func (h *holdings) conclude(tell func(now time.Time)) {
 	h.peer.mu.Lock()
 	defer h.peer.mu.Unlock()
 	tell(time.Now())
-	h.peer.announce()
-	ring(h.peer.reportBell)
+	h.peer.core.Announce()
 }
 
 func (h *holdings) read(read *shelf.Read) {
@@ -170,7 +147,7 @@ func (h *holdings) read(read *shelf.Read) {
 	}
 	asking.Wait()
 	found := slices.DeleteFunc(receipts, func(r *pb.Receipt) bool { return r == nil })
-	h.conclude(func(now time.Time) { h.shelf.Learn(now, read, isTooOld(errs[0]), found...) })
+	h.conclude(func(now time.Time) { h.Shelf.Learn(now, read, isTooOld(errs[0]), found...) })
 }
 
 // seal syncs what has been fetched, and reads it back. Tracing a state puts its step among those that the peer has seen.
@@ -195,7 +172,7 @@ func (h *holdings) seal(item *shelf.Item) {
 		case !item.IsResult():
 			p.log.Info("fetched a state", "stage", item.Stage, "step", item.Step)
 		}
-		h.shelf.Sealed(now, item, err == nil)
+		h.Shelf.Sealed(now, item, err == nil)
 	})
 }
 
@@ -220,7 +197,7 @@ func (h *holdings) failsAudit(r *member.Result) bool {
 
 func (h *holdings) readBack(back *shelf.ReadBack) {
 	failed := slices.ContainsFunc(back.Files, h.failsAudit)
-	h.conclude(func(time.Time) { h.shelf.EndReadBack(back, !failed) })
+	h.conclude(func(time.Time) { h.Shelf.EndReadBack(back, !failed) })
 }
 
 func (h *holdings) compare(c *replica.Comparison) {

@@ -2,12 +2,14 @@ package peer
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 )
 
@@ -20,7 +22,7 @@ func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, control.RedialAfter)
 	defer cancel()
 	c.mu.Lock()
-	request.Seen, request.Testimonies = c.seen.Latest(), c.dossier.show()
+	request.Seen, request.Testimonies = c.core.Seen.Latest(), c.dossier.show()
 	c.mu.Unlock()
 	receipt, err := client.Outcome(ctx, request)
 	if status.Code(err) == codes.DataLoss {
@@ -28,7 +30,7 @@ func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 	} else if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.witness(receipt)
+		c.core.Witness(receipt)
 	}
 	return receipt, err
 }
@@ -36,28 +38,14 @@ func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 // isTooOld reports whether the ledger no longer keeps a receipt that was asked for.
 func isTooOld(err error) bool { return status.Code(err) == codes.OutOfRange }
 
-// readOutcome reads the receipt that decided a step for this peer. If that cannot be had yet, it waits a moment
-// and returns nil.
-func (c *call) readOutcome(stage uint32, step uint64) (*pb.Receipt, error) {
-	switch receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step}); {
-	case isTooOld(err):
-		return nil, err
-	case err != nil || receipt.Step != step:
-		return nil, c.awaitNews()
-	default:
-		return receipt, nil
+// readOutcome gives the core the receipt that decided a step for this peer. If that cannot be had yet, it waits a moment.
+func (c *call) readOutcome(asked core.ReadReceipt) error {
+	receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: asked.Stage, Step: asked.Step})
+	if !isTooOld(err) && (err != nil || receipt.Step != asked.Step) {
+		return c.awaitNews()
 	}
-}
-
-// decideMissed tells the member what readOutcome finds.
-func (c *call) decideMissed(stage uint32, step uint64) error {
-	receipt, err := c.readOutcome(stage, step)
-	if receipt != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.decide(receipt)
-	}
-	return err
+	c.tell(func(time.Time) { c.flow.Read(receipt) })
+	return nil
 }
 
 // readHistory is a history.Reader that waits for the ledger.

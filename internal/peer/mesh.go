@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // In a stage up to this size, all that may own stay connected, as a repair can make any two co-owners.
@@ -18,55 +19,85 @@ const mostSpareCalls = 8
 // A call outlasts the time between two orders.
 const callLasts = 3 * time.Second
 
+var filler = make([]byte, vector.ChunkValues*vector.ValueBytes)
+
 // Receive takes a frame from the mesh.
 func (p *Peer) Receive(from uint64, f wire.Frame) {
-	if f.Kind.IsPipeline() {
-		p.receiveMicrobatch(from, f)
-		return
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Now()
-	p.sender.Received(now, len(f.Payload))
-	if f.Kind.IsFetch() && f.To != 0 && f.To != p.credentials.ID && !p.member.Serves(f.To) && !p.mesh.IsConnected(f.To) {
-		return // any number is an ID, and each would get a queue
-	}
-	p.member.Receive(now, from, f)
-	if f.Kind == wire.Want {
-		p.wantedAt = now
-	}
-	if f.Kind == wire.Kept && p.member.Has(f.Step, f.Name) {
-		p.announce()
-	}
-	p.settle()
+	p.core.Receive(time.Now(), from, f, len(f.Payload))
 }
 
 // Lost hears from the mesh that a connection broke.
 func (p *Peer) Lost(neighbour uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.member.Lost(neighbour)
-	p.settle()
+	p.core.Lost(time.Now(), neighbour)
 }
 
 // Writable hears from the mesh that a connection has room again.
 func (p *Peer) Writable() { ring(p.pumpBell) }
 
-// connect dials the holders that were asked, and sends the requests.
-func (p *Peer) connect(now time.Time, holders []uint64) {
-	for _, id := range holders {
-		p.fetching[id] = now
-	}
-	p.tend(now)
-	p.settle()
+func (p shell) Post(to uint64, f wire.Frame) { p.mesh.Post(to, f) }
+func (p shell) CanSend(to uint64) bool       { return p.mesh.CanSend(to) }
+func (p shell) IsConnected(to uint64) bool   { return p.mesh.IsConnected(to) }
+func (p shell) Reset(to uint64)              { p.mesh.Reset(to) }
+
+func (p shell) Drip(rate float64) time.Duration {
+	p.mesh.Drip(rate)
+	_, enough := p.mesh.Backlog()
+	return enough
 }
 
-// call dials the peers that want to fetch from this one and cannot dial it, or their relays.
-func (p *Peer) call(now time.Time, callees []*pb.Source_Holder) {
-	p.noteAddresses(callees)
+func (p shell) Write(to uint64, aboutBytes int, next func(buffer []byte) (wire.Frame, bool)) (bytes int) {
+	batch := link.NewBatch()
+	for batch.Bytes() <= max(0, aboutBytes-len(filler)) {
+		f, ok := next(batch.Buffer())
+		if !ok {
+			break
+		}
+		batch.Add(f)
+	}
+	bytes = batch.Bytes()
+	if bytes == 0 {
+		batch.Release()
+	} else {
+		p.mesh.Send(to, batch)
+	}
+	return bytes
+}
+
+func (p shell) WriteAll(to uint64, frames []wire.Frame) (bytes int) {
+	batch := link.NewBatch()
+	for _, f := range frames {
+		batch.Add(f)
+	}
+	bytes = batch.Bytes()
+	p.mesh.Send(to, batch)
+	return bytes
+}
+
+func (p shell) Locate(holders []*pb.Source_Holder) {
+	for _, h := range holders {
+		p.addresses[h.Id] = h.Address
+		if h.Relay != nil {
+			p.addresses[h.Relay.Id] = h.Relay.Address
+		}
+	}
+}
+
+func (p shell) CallBack(now time.Time, callees []*pb.Source_Holder) {
+	p.Locate(callees)
 	for _, callee := range callees {
 		p.fetching[callee.Id] = now.Add(callLasts)
 	}
+}
+
+func (p shell) Connect(now time.Time, besides []uint64) {
+	for _, id := range besides {
+		p.fetching[id] = now
+	}
+	p.tend(now)
 }
 
 // tend has the mesh keep the connections that this peer needs, or would in a repair.
@@ -145,7 +176,7 @@ func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *allreduce.Schedule, 
 		wish := wishFor(s.Seats[me], s.Seats[flow.Seat])
 		wish.Lanes, wish.PlannedRate, wish.Watch = int(flow.Lanes), float64(flow.Rate), pace.Busy
 		if pace.Estimate.GetMeasured() && rates > 0 {
-			wish.Rate = p.sender.Budget() * float64(flow.Rate) / rates // as in a repair, which fills the uplink
+			wish.Rate = p.core.Sender.Budget() * float64(flow.Rate) / rates // as in a repair, which fills the uplink
 		}
 		wishes[s.Seats[flow.Seat].Id] = wish
 	}
@@ -153,12 +184,12 @@ func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *allreduce.Schedule, 
 
 // wishForNeighbours adds the next hops of the microbatches.
 func (p *Peer) wishForNeighbours(wishes map[uint64]link.Wish) {
-	p.station.Hops(func(id uint64, address string) {
+	p.core.Station.Hops(func(id uint64, address string) {
 		wish, wished := wishes[id]
 		if !wished {
-			wish = link.Wish{Address: address, Defer: p.address != "" && id < p.credentials.ID}
+			wish = link.Wish{Address: address, Defer: p.core.Address != "" && id < p.credentials.ID}
 		}
-		wish.Watch = wish.Watch || p.station.IsBusy()
+		wish.Watch = wish.Watch || p.core.Station.IsBusy()
 		wishes[id] = wish
 	})
 }

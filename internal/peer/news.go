@@ -7,8 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
+	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 )
@@ -45,6 +49,14 @@ func addressesIn(path string) []string {
 	})
 }
 
+// heedControls takes what a coordinator has newly told of them.
+func (p *Peer) heedControls(latest *pb.Controls) {
+	if err := controls.CheckVersion(latest, release.Version); err != nil {
+		p.quit(err)
+	}
+	p.tell(func(time.Time) { p.core.HeedControls(latest) })
+}
+
 // heedNews acts on what the coordinators say besides their orders.
 func (p *Peer) heedNews(ctx context.Context) {
 	path := filepath.Join(p.config.Dir, coordinatorsFile)
@@ -70,7 +82,7 @@ func (p *Peer) heedNews(ctx context.Context) {
 			p.strand()
 		}
 		if news.LedgerIsOld && !known.LedgerIsOld {
-			p.log.Warn(errOldLedger.Message)
+			p.log.Warn(core.ErrOldLedger.Message)
 		}
 		if news.Mismatch != known.Mismatch {
 			p.log.Warn("a coordinator cannot serve this peer", "why", news.Mismatch)

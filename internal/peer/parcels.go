@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/pipeline/activation"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -40,10 +41,8 @@ func (w *workbench) decodeTask(event string, task trainer.Task, parcel []byte) (
 }
 
 type answer struct {
-	trainer.Answer
-	parcel []byte
-	at     time.Time
-	err    error
+	core.Answer
+	err error
 }
 
 // readAnswer reads the trainer's next answer, and begins to code its output. An error means that the trainer has hung up.
@@ -53,11 +52,11 @@ func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err er
 		return nil, err
 	}
 	w.mu.Lock()
-	usualBytes := w.station.Course().GetPipeline().RoomBytes()
+	usualBytes := w.core.Station.Course().GetPipeline().RoomBytes()
 	w.mu.Unlock()
 	var head trainer.Answer
 	err = json.Unmarshal(line, &head)
-	a, mostBytes := answer{Answer: head, at: time.Now()}, usualBytes
+	a, mostBytes := answer{Answer: core.Answer{Answer: head, At: time.Now()}}, usualBytes
 	if len(head.Coded) > 0 {
 		mostBytes = activation.MostPlainBytes(usualBytes)
 	}
@@ -72,7 +71,7 @@ func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err er
 	}
 	coded = sync.OnceValue(func() answer {
 		defer coderKits.Put(kit)
-		if a.parcel, a.err = kit.Encode(kit.plain, head.Coded, rand.Uint64(), activation.MostBytes(usualBytes)); a.err != nil {
+		if a.Output, a.err = kit.Encode(kit.plain, head.Coded, rand.Uint64(), activation.MostBytes(usualBytes)); a.err != nil {
 			a.err = failure(trainer.CodeBadInput, "a task's answer is refused, as %v: see docs/local-api.md", a.err)
 		}
 		return a

@@ -10,6 +10,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
+const keepFolder = "Keep this folder"
+
 // partInTheBackground returns once the peer has begun to leave.
 func partInTheBackground(t *testing.T, p *Peer) (left chan struct{}) {
 	left = make(chan struct{})
@@ -21,14 +23,20 @@ func partInTheBackground(t *testing.T, p *Peer) (left chan struct{}) {
 func (p *Peer) nextReport() *pb.Report {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.newReport(time.Now())
+	return p.core.Report(time.Now())
+}
+
+func (p *Peer) keepLog() *strings.Builder {
+	log := new(strings.Builder)
+	*p.log = *slog.New(slog.NewTextHandler(log, nil))
+	return log
 }
 
 func (p *Peer) hearStay(stay, checked bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.heed(&pb.Order{Stay: &stay})
-	p.state.checked = checked
+	p.core.Obey(time.Now(), &pb.Order{Epoch: 1, Stay: &stay})
+	p.state.IsChecked = checked
 }
 
 // The conductor would let it go if the archive has the older states, which are read first.
@@ -50,7 +58,7 @@ func TestAPeerAsksToBeLetGoOnlyOnceItHasReadAllItsStates(t *testing.T) {
 func TestAPeerWhoseTrainerWasRefusedPartsLikeAnyOther(t *testing.T) {
 	p, _ := peerWithAState(t)
 	p.examine(t.Context(), p.openSnapshots()[0], false, p.state.restore)
-	p.state.refusal = "its rate is another"
+	p.state.Refuse("its rate is another")
 	p.hearStay(true, true)
 	left := make(chan error)
 	go func() { left <- p.part() }()
@@ -61,10 +69,10 @@ func TestAPeerWhoseTrainerWasRefusedPartsLikeAnyOther(t *testing.T) {
 
 func TestASuspendedPeerSaysToKeepItsFolder(t *testing.T) {
 	p, _ := peerWithAState(t)
+	log := p.keepLog()
 	p.examine(t.Context(), p.openSnapshots()[0], false, p.state.restore)
-	log := new(strings.Builder)
-	p.log, p.suspended = slog.New(slog.NewTextHandler(log, nil)), "its gradients are wild"
 	p.hearStay(false, true)
+	p.obey(&pb.Order{Epoch: 1, Suspended: "its gradients are wild"})
 	if testkit.Check(t, p.part()); !strings.Contains(log.String(), keepFolder) {
 		t.Errorf("it says %q", log)
 	}
@@ -84,8 +92,8 @@ func TestAPeerThatHasJustRestartedWaitsForACoordinatorBeforeItLeaves(t *testing.
 }
 
 func TestAPeerThatLeavesWithAFileUnreadSaysToKeepItsFolder(t *testing.T) {
-	p, log := isolatedPeer(t), new(strings.Builder)
-	p.log = slog.New(slog.NewTextHandler(log, nil))
+	p := isolatedPeer(t)
+	log := p.keepLog()
 	p.unread.Add(1)
 	if err := p.part(); err != nil {
 		t.Error(err)
@@ -98,10 +106,10 @@ func TestAPeerThatLeavesWithAFileUnreadSaysToKeepItsFolder(t *testing.T) {
 func TestAPeerWhoseLimitStopsItsStageLeavesAndNamesTheFigure(t *testing.T) {
 	p := isolatedPeer(t)
 	p.config.DiskBytes = 36e6
-	if p.heed(&pb.Order{Advice: &pb.Advice{NeededBytes: 50e6}}); len(p.unfit) > 0 {
+	if p.obey(&pb.Order{Epoch: 1, Advice: &pb.Advice{NeededBytes: 50e6}}); len(p.unfit) > 0 {
 		t.Fatalf("all has fitted so far, and yet: %v", <-p.unfit)
 	}
-	if p.heed(&pb.Order{Advice: &pb.Advice{NeededBytes: 172e6}}); len(p.unfit) == 0 || !strings.Contains((<-p.unfit).Error(), "--disk-mb 172 ") {
+	if p.obey(&pb.Order{Epoch: 1, Advice: &pb.Advice{NeededBytes: 172e6}}); len(p.unfit) == 0 || !strings.Contains((<-p.unfit).Error(), "--disk-mb 172 ") {
 		t.Error("it stays, or does not say what it needs")
 	}
 }

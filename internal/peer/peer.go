@@ -1,7 +1,7 @@
-// Package peer is the volunteer's daemon. It drives package member with real sockets, files and time.
+// Package peer is the volunteer's daemon. It gives package core real sockets, files and time, and decides nothing of a step itself.
 //
-// Three things move it: the conductor's orders (orders.go), other peers' frames (mesh.go) and a trainer's calls
-// (call.go). Each takes one lock, tells the member, and calls settle to do what the member then wants done.
+// Three things move it: the conductor's orders (shell.go), other peers' frames (mesh.go) and a trainer's calls (call.go).
+// Each takes one lock, and tells the core. What takes time is done without the lock.
 package peer
 
 import (
@@ -22,9 +22,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/budget"
-	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
+	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
@@ -83,7 +84,6 @@ type Peer struct {
 	log         *slog.Logger
 	credentials *identity.Credentials
 	port        int
-	life        uint64
 	results     *resultstore.Store
 	mesh        *link.Mesh
 	lines       *control.Lines
@@ -93,44 +93,25 @@ type Peer struct {
 	unread      atomic.Int32    // files that are being read, or could not be
 	working     context.Context // ends all that is running
 
-	pumpBell, reportBell, movedBell chan struct{}
-	unfit                           chan error // why the peer cannot take part in this run
-
-	mu      sync.Mutex // guards all that follows
-	member  *member.Member
-	changed chan struct{} // closed and replaced when a trainer's call may have news
-	sender  pacing.Sender
-	reporter
-	piping
-
-	pace      *pb.Pace
-	pacedAt   time.Time
-	wantedAt  time.Time            // when somebody last asked for a file
-	waiting   *pb.Position         // the stage that it will have, while it has no seat
-	address   string               // at which others can dial it, or empty
-	proof     []byte               // a coordinator's seal on that
-	detour    string               // the way to it if there is no address, once that is known
-	addresses map[uint64]string    // of peers seen in schedules
-	fetching  map[uint64]time.Time // the holders that were asked for a result, and when last
-	flushedIn map[uint64]uint64    // by neighbour: the last step
-	inputs    map[uint64]*os.File  // by step
-	holding   *member.Result       // the open attempt's, once it is whole
-	state     *holdings
-	seen      history.Witness
-	dossier   dossier
-	suspended string       // why, while it is
-	stranded  bool         // the ledger has lost a step that it has seen
-	controls  *pb.Controls // as in the news
-
-	openedAt time.Time
+	pumpBell, reportBell, clockBell, movedBell chan struct{}
+	taskBells                                  [2]chan struct{} // wake the trainer's calls, by the parity of their steps
+	unfit                                      chan error       // why the peer cannot take part in this run
 	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.
 	traced chan struct{}
-	// unadvised is set while the peer has such files, and no conductor has said whether it should stay.
-	unadvised    bool
-	readsResults bool // of an earlier life
 
-	countedSteps  uint64 // in this life
-	countedWeight float64
+	mu      sync.Mutex // guards all that follows
+	core    *core.Core
+	member  *member.Member // the core's
+	changed chan struct{}  // closed and replaced when a trainer's call may have news
+	reporter
+
+	proof     []byte               // a coordinator's seal on the core's address
+	detour    string               // the way to the peer if there is no address, once that is known
+	addresses map[uint64]string    // of peers seen in schedules
+	fetching  map[uint64]time.Time // the holders that were asked for a result, and when last
+	inputs    map[uint64]*os.File  // by step
+	state     *holdings
+	dossier   dossier
 }
 
 // Run is a peer from its start until ctx ends, when it leaves politely.
@@ -169,25 +150,37 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newPeer(config Config, credentials *identity.Credentials, results *resultstore.Store, port int) *Peer {
+	bell := func() chan struct{} { return make(chan struct{}, 1) }
 	p := &Peer{
-		config: config, log: config.Log, credentials: credentials, port: port,
-		life: rand.Uint64() | 1, results: results,
-		pumpBell: make(chan struct{}, 1), reportBell: make(chan struct{}, 1), movedBell: make(chan struct{}, 1),
+		config: config, log: config.Log, credentials: credentials, port: port, results: results,
+		pumpBell: bell(), reportBell: bell(), clockBell: bell(), movedBell: bell(), taskBells: [...]chan struct{}{bell(), bell()},
 		changed: make(chan struct{}), unfit: make(chan error, 1),
-		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
+		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, inputs: map[uint64]*os.File{},
 	}
 	memory := budget.New(cmp.Or(config.MemoryBytes, budget.DefaultBytes))
-	p.member = member.New(credentials.ID, vector.ChunkValues, wrapped{storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)}, p})
+	p.makeCore(wrapped{storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)}, p})
 	p.member.HoldWithin(memory)
+	p.core.Station.HoldWithin(memory)
 	p.limitDisk()
-	p.piping = newPiping(credentials.ID, p.life)
-	p.station.HoldWithin(memory)
-	p.station.Limit(config.UpLimit, config.DownLimit)
-	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler), CanDrip: true}
 	if config.isArchive() {
 		p.archivist = p.newArchivist()
 	}
 	return p
+}
+
+func (p *Peer) makeCore(storage member.Storage) {
+	config := p.config
+	p.core = core.New(core.Config{
+		ID: p.credentials.ID, Life: rand.Uint64() | 1, ChunkValues: vector.ChunkValues, Storage: storage, Links: shell{p}, Lines: shell{p}, Host: shell{p},
+		Folder: config.Dir, DiskLimitBytes: uint64(config.DiskBytes), Launches: config.Launches, Filler: filler, Log: config.Log,
+		Hello: &pb.Hello{
+			Version: release.Version, Declared: config.Declared, UpLimit: config.UpLimit, DownLimit: config.DownLimit,
+			StageMemoryBytes: config.StageMemoryBytes, NoTrainer: config.NoTrainer,
+		},
+	})
+	p.member = p.core.Member
+	p.core.Station.Limit(config.UpLimit, config.DownLimit)
+	p.core.Sender.Limit, p.core.Sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler), CanDrip: true}
 }
 
 func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resultstore.File) (err error) {
@@ -277,23 +270,11 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// settle does what the member's last event calls for.
-func (p *Peer) settle() {
-	for _, letter := range p.member.Letters() {
-		p.mesh.Post(letter.To, letter.Frame)
-	}
-	if p.member.Stirred() {
-		ring(p.pumpBell)
-	}
-	if result := p.member.Holding(); result != p.holding {
-		p.holding = result
-		ring(p.reportBell)
-		p.announce()
-	}
-	p.checkEarly()
-	if r := p.holding; r != nil && p.pace.GetKeeper() && r.BeginSync() {
-		p.running.Go(func() { p.keep(r) })
-	}
+// tell gives the core something, under the lock.
+func (p *Peer) tell(do func(now time.Time)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	do(time.Now())
 }
 
 // announce wakes the trainers' calls.

@@ -125,9 +125,9 @@ func (r *addressSearch) unmap() {
 func (p *Peer) setAddress(proved *pb.DialBackReply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if address := proved.GetAddress(); address != "" && address != p.address {
+	if address := proved.GetAddress(); address != "" && address != p.core.Address {
 		p.log.Info("others can dial this peer", "at", address)
 	}
-	p.address, p.proof = proved.GetAddress(), proved.GetSeal()
+	p.core.Address, p.proof = proved.GetAddress(), proved.GetSeal()
 	ring(p.reportBell)
 }

@@ -13,14 +13,12 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 // checkRecipe has a coordinator compare the trainer's recipe with the run's.
-//
-// A peer whose trainer is refused leaves the run until one is accepted. So no step waits for it, no stage counts on
-// it, and nobody is sent to it for a state.
 func (c *call) checkRecipe() (trainer.Reply, error) {
 	packed, err := recipe.Pack(recipeMessage(c.Recipe))
 	if err != nil {
@@ -32,21 +30,21 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	reply, edition, err := c.askAboutRecipe(packed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer ring(c.reportBell)
 	if status.Code(err) == codes.FailedPrecondition {
-		c.held.refusal, c.held.isRecalled = status.Convert(err).Message(), false
-		c.log.Error("takes no trainer until one has the run's recipe", "why", c.held.refusal)
-		return trainer.Reply{}, failure(trainer.CodeWrongRecipe, "%s", c.held.refusal)
+		why := status.Convert(err).Message()
+		c.held.Refuse(why)
+		c.log.Error("takes no trainer until one has the run's recipe", "why", why)
+		return trainer.Reply{}, c.held.Refusal()
 	}
 	if err != nil {
 		return trainer.Reply{}, err
 	}
 	if len(c.Recipe) > 0 {
-		c.held.refusal, c.held.accepted = "", packed
-		c.held.Admit(edition, c.Code != "")
+		c.held.accepted = packed
+		c.held.Accept(edition, c.Code != "")
 	}
 	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
-		c.voidEpoch = s.Epoch
+		c.core.VoidSchedules()
 	}
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
@@ -58,9 +56,9 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 // askAboutRecipe names the edition that the trainer must be of, and waits until that has a recipe.
 func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition *pb.Edition, err error) {
 	for {
-		if err = c.await(func(now time.Time) (bool, error) {
+		if err = c.await(func(now time.Time) bool {
 			edition = c.held.EditionFor(now, c.Code != "")
-			return edition != nil, nil
+			return edition != nil
 		}); err != nil {
 			return nil, nil, err
 		}
@@ -68,10 +66,10 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 			packed.Code = edition.Code
 		}
 		if c.Code != hex.EncodeToString(packed.Code) {
-			return nil, nil, errChanged
+			return nil, nil, core.ErrChanged
 		}
-		if len(c.Recipe) > 0 && c.Code == "" && c.bars(edition) {
-			return nil, nil, status.Error(codes.FailedPrecondition, onlyPublished)
+		if len(c.Recipe) > 0 && c.Code == "" && c.core.BarsOwnScripts(edition) {
+			return nil, nil, status.Error(codes.FailedPrecondition, core.OnlyPublished)
 		}
 		if reply, err = askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed); !reply.GetAwaited() {
 			return reply, edition, err
@@ -84,7 +82,6 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 }
 
 // confirmRecipe asks a new conductor's ledger about an accepted one, as a restore may have lost its edition's settings.
-// If so, the trainer is of no edition until it has given its recipe again.
 func (p *Peer) confirmRecipe(accepted *pb.Recipe) {
 	again := pb.ShallowCopy(accepted)
 	again.Since = new(accepted.Edition) // it has not been started anew
@@ -93,8 +90,7 @@ func (p *Peer) confirmRecipe(accepted *pb.Recipe) {
 	defer p.mu.Unlock()
 	if isLost := reply.GetAwaited() || status.Code(err) == codes.FailedPrecondition; isLost && p.state.accepted == accepted {
 		p.state.accepted = nil
-		p.state.Admit(nil, len(accepted.Code) > 0)
-		p.announce()
+		p.state.ForgetRecipe()
 	}
 }
 
@@ -105,41 +101,6 @@ func whyAwaited(edition *pb.Edition) string {
 	}
 	return waits + "over half of its stage's members have started it with the same settings. After 30 minutes, the most trainers decide. " +
 		"If they are tied, or the rest have left, the organiser can end the wait with `swarmweave set --recipe-from PEER`"
-}
-
-// whyOut is the refusal for which the peer is out of the run, or empty. One that is recalled for a halt still serves no refused trainer.
-func (h *holdings) whyOut() string {
-	if h.isRecalled {
-		return ""
-	}
-	return h.refusal
-}
-
-const onlyPublished = "this run trains only with its published code: start `swarmweave volunteer` with no script, " +
-	"or have the organiser publish again with --own-scripts"
-
-// bars reports whether an edition has no place for a script of this peer's own. An archive's computes no gradient.
-func (p *Peer) bars(edition *pb.Edition) bool {
-	return edition.GetOnlyPublished() && !p.config.Launches && p.archivist == nil
-}
-
-// checkCode is for trainers that give no recipe, or have given theirs before the code was published.
-func (c *call) checkCode() error {
-	s := c.member.Schedule()
-	if s != nil && c.Step >= s.Step && c.bars(s.Edition) && len(c.held.accepted.GetCode()) == 0 {
-		return failure(trainer.CodeWrongRecipe, onlyPublished)
-	}
-	return nil
-}
-
-// checkAccepted fails any call of a trainer whose recipe was refused.
-func (c *call) checkAccepted() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.held.refusal != "" {
-		return failure(trainer.CodeWrongRecipe, "%s", c.held.refusal)
-	}
-	return nil
 }
 
 func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
@@ -170,7 +131,7 @@ func askCoordinator[Request, Reply any](
 		switch {
 		case err == nil, status.Code(err) == codes.FailedPrecondition:
 			return reply, err
-		case time.Since(began) > conductorPatience:
+		case time.Since(began) > core.LeaderPatience:
 			return reply, failure(trainer.CodeUnavailable, "no coordinator answers (%s); check the connection, and ask again", status.Convert(err).Message())
 		case !sleep(c.ctx, retryAfter):
 			return reply, c.ctx.Err()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -30,7 +31,7 @@ func TestAResultThatWasReplayedNeedsNoOtherPeer(t *testing.T) {
 	p.obey(order)
 	p.member.AddCopy(1, digest, file, layout, fingerprint, all)
 
-	ctx, cancel := context.WithTimeout(t.Context(), fetchPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), core.FetchPatience)
 	defer cancel()
 	c := &call{Peer: p, held: p.state, Request: trainer.Request{Op: trainer.OpResult, Step: 1, Checks: true}, ctx: ctx, began: time.Now()}
 	if reply, err := c.run(); reply.Result != file.Name() {
@@ -41,11 +42,12 @@ func TestAResultThatWasReplayedNeedsNoOtherPeer(t *testing.T) {
 // peerThatMissed has the receipt of step 1, whose result peer 2 has put on disk. Its stage is at another step.
 func peerThatMissed(t *testing.T, step uint64) *Peer {
 	p, order := isolatedPeer(t), soundOrder(1, step)
-	p.member = member.New(p.credentials.ID, vector.ChunkValues, zeroFiles{})
+	p.makeCore(zeroFiles{})
+	p.openSnapshots()
 	order.Receipt.Step, order.Receipt.Members[1].OnDisk = 1, true
 	order.Schedule.Slices = nil
 	p.obey(order)
-	p.decide(order.Receipt) // as when it is read from the ledger
+	p.core.Decide(order.Receipt) // as when it is read from the ledger
 	return p
 }
 
@@ -56,9 +58,9 @@ func (zeroFiles) NewPartStore() member.PartStore                     { return pa
 
 // askFor plays a call for the result of step 1 until it fails, and returns the code and the time.
 func (p *Peer) askFor(now time.Time, meanwhile func(time.Time)) (string, time.Time) {
-	for c := (&call{Peer: p, held: p.state, Request: trainer.Request{Op: trainer.OpResult, Step: 1}, began: now}); ; now = now.Add(retryAfter) {
-		if _, err := c.fetch(now); err != nil {
-			refusal, _ := errors.AsType[*trainer.Error](err)
+	for c := p.state.Begin(now, core.Request{Op: trainer.OpResult, Step: 1}); ; now = now.Add(retryAfter) {
+		if end, isOver := c.Advance(now).(core.Finish); isOver {
+			refusal, _ := errors.AsType[*trainer.Error](end.Err)
 			return refusal.Code, now
 		}
 		meanwhile(now)
@@ -74,7 +76,7 @@ func TestAskingAgainDialsTheHoldersAgain(t *testing.T) {
 			dialled += retryAfter
 		}
 	})
-	if dialled < fetchPatience/4 {
+	if dialled < core.FetchPatience/4 {
 		t.Errorf("the second call tries the holder for %v", dialled)
 	}
 }

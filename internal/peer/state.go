@@ -4,20 +4,16 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
-	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
-	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -27,15 +23,12 @@ func (p *Peer) openSnapshots() []*checkpointstore.File {
 	dir, _ := filepath.Abs(p.config.Dir) // it worked for the results
 	// The weights are removed once they are used, so they must not have the name of the organiser's own file.
 	store, weightsPath := checkpointstore.Store{Dir: filepath.Join(dir, "state"), Quota: p.results.Quota}, filepath.Join(dir, "swarmweave-"+firstweights.FileName)
-	p.state, p.traced, p.openedAt = p.newHoldings(host{p}, store, weightsPath), make(chan struct{}), time.Now()
+	h, now := p.newHoldings(store, weightsPath), time.Now()
+	h.Holdings, h.store.Doubted = p.core.NewHoldings(now, host{p}, h.do), h.doubt
+	p.state, p.traced = h, make(chan struct{})
 	store.Sweep()
-	files := p.state.store.Files()
-	p.state.checked, p.unadvised = len(files) == 0, len(files) > 0
-	if len(files) > 0 || p.state.store.IsMarked() {
-		p.state.Use()
-	} else {
-		p.member.KeepRestored(true) // until a trainer turns out to have no state, or the conductor says what is safe
-	}
+	files := h.store.Files()
+	p.core.Open(now, h.Holdings, len(files) > 0, h.store.IsMarked())
 	return files
 }
 
@@ -53,33 +46,20 @@ func (p *Peer) checkSnapshots(ctx context.Context, files []*checkpointstore.File
 			p.examine(ctx, file, false, p.state.restore)
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.state.checked = true
-	p.state.shelf.NoteReading(p.readsResults)
-	p.announce()
-	ring(p.reportBell)
+	p.tell(func(time.Time) { p.state.EndChecking() })
 }
 
-// noteState comes before a trainer's word can count. It has later lives know that the run has a state, though none may
+// markState comes before a trainer's word can count. It has later lives know that the run has a state, though none may
 // have been saved: the results are then all that there is of the model.
-func (c *call) noteState() {
-	switch {
-	case c.Op == trainer.OpResult: // it may be somebody else who asks
-	case c.State == nil && c.Op != trainer.OpCatchUp:
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.member.KeepRestored(false)
-	case !c.held.marked.Load():
+func (c *call) markState() {
+	hasState := c.State != nil || c.Op == trainer.OpCatchUp
+	if hasState && c.Op != trainer.OpResult && !c.held.marked.Load() { // for a result, it may be somebody else who asks
 		c.held.marked.Store(c.held.store.Mark() == nil) // or else the next call tries again
 	}
 }
 
-func (p *Peer) noteReading(reading bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.readsResults = reading
-	p.state.shelf.NoteReading(reading || !p.state.checked)
+func (p *Peer) noteReading(isReading bool) {
+	p.tell(func(time.Time) { p.state.NoteReading(isReading) })
 }
 
 // A host is the peer as its shelf sees it.
@@ -110,57 +90,12 @@ func (h host) SetUndoneAside(item *shelf.Item) {
 	}
 }
 
-// heed takes what an order says of the state. It must come before the order's schedule is followed.
-func (p *Peer) heed(order *pb.Order) {
-	p.checkRoom(order.Advice.GetNeededBytes())
-	rollbacks := checkpoint.Rollbacks(slices.Clip(order.Advice.GetRollbacks()))
-	for _, span := range order.Advice.GetGivenUp() { // a result's file does not name its stage
-		if slices.ContainsFunc(p.state.shelf.States(), func(item *shelf.Item) bool { return item.Stage == span.Stage }) || !p.state.checked {
-			rollbacks = append(rollbacks, &pb.Rollback{ToStep: span.FromStep, AtStep: span.ToStep})
-		}
-	}
-	if len(rollbacks) > 0 {
-		p.results.Spare(resultstore.Undone{Has: rollbacks.Undid, Dir: filepath.Join(p.config.Dir, asideFolder+"-results")})
-	}
-	p.unadvised = p.unadvised && order.Stay == nil
-	if !p.state.Heed(order) {
-		return
-	}
-	p.member.KeepRestored(false) // the advice says what is safe
-	p.noteAddresses(p.state.shelf.Holders())
-	for _, archive := range order.Advice.Archives {
-		p.addresses[archive.Holder.GetId()] = archive.Holder.GetAddress()
-	}
-	p.announce()
-}
-
-func (p *Peer) noteAddresses(holders []*pb.Source_Holder) {
-	for _, h := range holders {
-		if p.addresses[h.Id] = h.Address; h.Relay != nil {
-			p.addresses[h.Relay.Id] = h.Relay.Address
-		}
-	}
-}
-
 // position is nil for a trainer that names no state.
 func position(at *trainer.State) *pb.Position {
 	if at == nil {
 		return nil
 	}
 	return &pb.Position{Stage: uint32(at.Stage), Step: at.Step}
-}
-
-// sketchOf is nil for a trainer that sends no sketch.
-// trainer is what the call's trainer says of itself.
-func (c *call) trainer() replica.Trainer {
-	return replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last}
-}
-
-// askForSave has a reply that gives a step's outcome ask for the state that comes of it, if that is wanted.
-func (c *call) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	reply.Save, reply.SaveMayWait = c.held.Told(time.Now(), receipt)
 }
 
 // save keeps the trainer's state, and replies once it is on disk.
@@ -189,7 +124,7 @@ func (c *call) save() error {
 	file, contents, err := c.held.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch), c.checkCaller)
 	if err != nil {
 		if c.checkCaller() == nil {
-			c.held.conclude(c.held.shelf.NoteFull)
+			c.held.conclude(c.held.Shelf.NoteFull)
 		}
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
 	}
@@ -202,7 +137,7 @@ func (c *call) save() error {
 		return nil
 	}
 	c.held.conclude(func(time.Time) {
-		c.held.AddSaved(computation, c.held.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), file.Sketch)
+		c.held.AddSaved(computation, c.held.Shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), file.Sketch)
 	})
 	return err
 }

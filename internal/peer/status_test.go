@@ -10,7 +10,7 @@ import (
 
 func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 	p := isolatedPeer(t)
-	isAway := func() bool { return p.state.attendance.away(time.Now().Add(time.Hour)) >= time.Hour }
+	isAway := func() bool { return p.state.Away(time.Now().Add(time.Hour)) >= time.Hour }
 	for i, c := range []struct {
 		trainer.Request
 		during, after bool
@@ -32,11 +32,12 @@ func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 
 func TestATrainerMissesOnlyTheCommitsSinceItsLastCall(t *testing.T) {
 	p := isolatedPeer(t)
-	p.state.attendance.note(&pb.Receipt{})
+	p.core.Decide(&pb.Receipt{Step: 1})
 	p.state.attend(trainer.Request{Op: trainer.OpAverage})()
-	p.state.attendance.note(&pb.Receipt{Aborted: "too few"})
-	if p.state.attendance.note(&pb.Receipt{}); p.state.attendance.missed != 1 {
-		t.Errorf("it has missed %d", p.state.attendance.missed)
+	p.core.Decide(&pb.Receipt{Step: 2, Aborted: "too few"})
+	p.core.Decide(&pb.Receipt{Step: 3})
+	if missed := p.status().TrainerMissedSteps; missed != 1 {
+		t.Errorf("it has missed %d", missed)
 	}
 }
 
@@ -46,8 +47,7 @@ func TestOneStagesScriptHidesNoHangOfAnothers(t *testing.T) {
 	p.archivist.store.Dir = t.TempDir()
 	p.archivist.copies.Stage(1)
 	hung, waiting := p.archivist.stages[0], p.archivist.stages[1]
-	hung.attend(trainer.Request{Op: trainer.OpCatchUp})()
-	hung.attendance.endedAt = time.Now().Add(-time.Hour)
+	hung.Attend(trainer.OpCatchUp, false)(time.Now().Add(-time.Hour))
 	defer waiting.attend(trainer.Request{Op: trainer.OpCatchUp})()
 	if awayS := p.status().TrainerAwayS; awayS < time.Hour.Seconds() {
 		t.Errorf("it has been away for %v s", awayS)

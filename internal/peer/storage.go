@@ -110,13 +110,10 @@ func (p *Peer) keep(r *member.Result) {
 	defer p.makeRoom()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r.EndSync(err == nil); !hasSlack {
-		p.member.ForgetOwed()
-	}
-	if err != nil && r == p.holding {
+	p.core.Synced(r, err == nil, hasSlack)
+	if err != nil && r == p.member.Holding() {
 		p.log.Warn("cannot keep the result on disk; "+remedyFor(err), "error", err)
 	}
-	ring(p.reportBell)
 }
 
 // makeRoom keeps old results from filling a disk that has less room than their budget.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -15,7 +16,7 @@ func (c *call) openState() (io.ReadCloser, int64, error) {
 		return caller.OpenInput(c.Input)
 	}
 	// A trainer that stops sending must not keep the peer from stopping.
-	stop := context.AfterFunc(c.ctx, func() { c.conn.SetReadDeadline(time.Now().Add(goodbyeTakes)) })
+	stop := context.AfterFunc(c.ctx, func() { c.conn.SetReadDeadline(time.Now().Add(core.GoodbyeTakes)) })
 	return &stream{call: c, stop: stop, unread: c.Bytes}, c.Bytes, nil
 }
 

@@ -4,44 +4,54 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"sync"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 // A workbench is a call in which the trainer does tasks.
 type workbench struct {
 	*call
-	conn    net.Conn
 	answers chan func() answer // each waits until its output is coded
-	// Under the peer's lock:
-	unanswered     int
-	refusal        error          // of an answer
-	tookS, besideS float64        // of the last few tasks
-	shift          *station.Shift // once the trainer has sat down
+
+	// These are nil until the first task.
+	given   chan struct{} // one for each that is unanswered
+	decoded chan func()   // the next input is decoded while the trainer reads this one
+	stop    func()
+
 	// inputBytes and outputBytes count parcels, as they cross the links.
 	inputBytes, outputBytes uint64
 }
 
 // work serves a trial or a pipeline request. It cancels the call when the trainer hangs up.
-func (c *call) work(conn net.Conn, hangUp context.CancelFunc) (trainer.Reply, error) {
-	w := &workbench{call: c, conn: conn, answers: make(chan func() answer, 1)}
+func (c *call) work(hangUp context.CancelFunc) (trainer.Reply, error) {
+	w := &workbench{call: c, answers: make(chan func() answer, 1)}
 	c.running.Go(func() {
 		defer hangUp()
 		w.listen()
 	})
 	// A trainer that stops reading must not keep the peer from stopping.
-	defer context.AfterFunc(c.ctx, func() { conn.SetWriteDeadline(time.Now().Add(goodbyeTakes)) })()
+	defer context.AfterFunc(c.ctx, func() { c.conn.SetWriteDeadline(time.Now().Add(core.GoodbyeTakes)) })()
 	if c.Op == trainer.OpTrial {
 		return trainer.Reply{}, w.trial()
 	}
-	tally, err := w.pipeline()
-	if err != nil {
+	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err
 	}
+	c.bench = w
+	end := c.drive()
+	if w.stop != nil {
+		w.stop()
+	}
+	if end.Err != nil {
+		return trainer.Reply{}, end.Err
+	}
+	tally := end.Tally
 	if len(tally.Lost) > 0 {
 		c.log.Info("microbatches were lost", "step", c.Step, "finished", tally.Finished, "lost", len(tally.Lost))
 	}
@@ -64,7 +74,7 @@ func (w *workbench) listen() {
 }
 
 func (w *workbench) trial() error {
-	a := answer{at: w.began}
+	a := answer{Answer: core.Answer{At: w.began}}
 	if !w.Idle {
 		w.decodeTask(trainer.EventTrial, trainer.Task{}, nil)()
 		a = w.nextAnswer(w.ctx)
@@ -72,127 +82,74 @@ func (w *workbench) trial() error {
 	if a.err == nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.station.Trial(a.at.Sub(w.began))
+		w.core.Station.Trial(a.At.Sub(w.began))
 	}
 	return a.err
 }
 
-func (w *workbench) pipeline() (station.Tally, error) {
-	if err := w.checkTrainer(); err != nil {
-		return station.Tally{}, err
+var taskEvents = [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}
+
+// give returns once the task is on its way to the trainer.
+func (w *workbench) give(task core.Compute) {
+	if w.stop == nil {
+		w.start(task.Pipeline.GetActivationBytes())
 	}
-	w.meetTrainer()
-	if _, err := w.awaitStep(); err != nil {
-		return station.Tally{}, err
-	}
-	if err := w.clearState(); err != nil {
-		return station.Tally{}, err
-	}
-	if w.Idle {
-		if err := w.awaitPipeline(); err != nil {
-			return station.Tally{}, err
-		}
-		return station.Tally{}, w.showLate()
-	}
-	if seated, err := w.sit(); !seated {
-		return station.Tally{}, err
-	}
-	err := w.doTasks()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	tally := w.shift.Rise()
-	w.settleStation()
-	return tally, err
+	w.given <- struct{}{}
+	w.inputBytes += uint64(len(task.Input))
+	w.decoded <- w.decodeTask(taskEvents[task.Pass], trainer.Task{
+		Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: task.MostBytes,
+		MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step),
+	}, task.Input)
 }
 
-// sit waits for the step's course and puts the trainer at the station, unless the microbatches are over by then.
-func (w *workbench) sit() (seated bool, err error) {
-	err = w.await(func(now time.Time) (bool, error) {
-		shift := w.station.At(w.Step)
-		if shift == nil || w.member.IsPast(w.Step) {
-			return w.isPiped(), w.checkPipelined()
+// start has tasks written and answers collected, until stop.
+func (w *workbench) start(activationBytes uint32) {
+	var working sync.WaitGroup
+	ctx, cancel := context.WithCancel(w.ctx)
+	relax := w.makeRoom(activationBytes)
+	w.given, w.decoded = make(chan struct{}, w.flow.MostTasks()), make(chan func())
+	working.Go(func() { w.collect(ctx) })
+	working.Go(func() {
+		for write := range w.decoded {
+			write()
 		}
-		course := shift.Course()
-		switch admission := shift.Admit(now, position(w.State)); {
-		case admission == station.NotYet:
-			return false, nil
-		case admission == station.Behind:
-			return false, failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", w.Step, w.Step-1)
-		case admission == station.TooLate || w.isPiped():
-			w.settleStation()
-			return true, nil
-		case admission == station.Moved:
-			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", course.Stage)
-		}
-		if course.Sketched && sketchOf(w.Sketch) == nil {
-			return false, failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")
-		}
-		if seated = shift.Sit(now, station.Sitter{HasState: w.State != nil, Repeats: w.Repeats}); !seated {
-			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
-		}
-		w.shift, w.tasked[w.Step%2] = shift, &pb.Position{Stage: course.Stage, Step: w.Step}
-		shift.Show(sketchOf(w.Sketch))
-		ring(w.reportBell)
-		w.settleStation()
-		return true, nil
 	})
-	return seated, err
-}
-
-// showLate is for a trainer that has found its state changed amid the microbatches. It waits until the conductor has the sketch,
-// as the trainer's next request would replace it.
-func (w *workbench) showLate() error {
-	sketch := sketchOf(w.Sketch)
-	if sketch == nil {
-		return nil
+	w.stop = func() {
+		close(w.decoded)
+		close(w.given)
+		cancel()
+		working.Wait()
+		relax()
 	}
-	var shownIn *pb.Course
-	return w.await(func(time.Time) (bool, error) {
-		shift := w.station.At(w.Step)
-		if w.member.IsPast(w.Step) || w.station.Open().Course().GetStep() > w.Step {
-			return true, nil
-		}
-		if shift == nil {
-			return false, nil
-		}
-		if shownIn == nil {
-			shownIn = shift.Course()
-			shift.Show(sketch)
-			ring(w.reportBell)
-		}
-		return shift.IsCleared() || pipeline.KeyOf(shift.Course()) != pipeline.KeyOf(shownIn), nil
-	})
 }
 
-func (c *call) void() error {
-	return failure(trainer.CodeStale, "the microbatches of step %d are done anew, after a new plan, an abort, or this peer's silence: "+
-		"throw its gradient away, catch up, and ask again", c.Step)
-}
-
-// isPiped reports whether the microbatches of the call's step are over.
-func (c *call) isPiped() bool { return c.station.IsPiped(c.Step, c.member) }
-
-func (c *call) checkPipelined() error {
-	if !c.member.Schedule().Pipelined {
-		return failure(trainer.CodeBadRequest, "this run has no microbatches: only average, or create a run with --microbatches")
+// makeRoom prepares for large activations. Coding them takes about a core, and frames must not wait for that.
+func (w *workbench) makeRoom(activationBytes uint32) (done func()) {
+	const largeBytes = 1 << 19
+	if activationBytes < largeBytes {
+		return func() {}
 	}
-	if course := c.station.Course(); course != nil && !course.Pipeline.Overlap && c.State != nil && c.State.Step+1 != c.Step {
-		return failure(trainer.CodeBadRequest, "without overlap, step %d cannot be computed on the state after step %d: catch up first", c.Step, c.State.Step)
+	if conn, ok := w.conn.(*net.UnixConn); ok {
+		_ = conn.SetWriteBuffer(2 * largeBytes) // without, it is only slower
 	}
-	return nil
+	return quick.Hurry()
 }
 
-// awaitPipeline waits for the end of the step's microbatches. A hand-in must: unless the peer was released, it would start the round's deadline.
-func (c *call) awaitPipeline() error {
-	return c.await(func(now time.Time) (bool, error) {
-		if c.Weight > 0 && !c.member.IsPast(c.Step) && c.member.HandedIn(c.Step) == 0 && c.station.Disowns(c.Step) {
-			return false, c.void()
+// collect gives the core an answer for each task that is given.
+func (w *workbench) collect(ctx context.Context) {
+	for range w.given {
+		a := w.nextAnswer(ctx)
+		w.tell(func(now time.Time) {
+			if a.err != nil {
+				w.flow.Abandon(now, a.err)
+				return
+			}
+			w.outputBytes += uint64(len(a.Output))
+			w.flow.Answer(now, a.Answer)
+		})
+		ring(w.taskBells[w.Step%2])
+		if a.err != nil {
+			return
 		}
-		if !c.member.Schedule().Pipelined || c.station.MayHandIn(c.Step, c.member) {
-			return true, nil
-		}
-		c.station.Await(now, c.Step)
-		c.settleStation()
-		return false, nil
-	})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
@@ -49,7 +50,7 @@ func (c *call) readWeightsFrom(address string, stage uint32) error {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(conductorPatience, cancel)
+	watchdog := time.AfterFunc(core.LeaderPatience, cancel)
 	defer watchdog.Stop()
 	stream, err := pb.NewCoordinatorClient(conn).ReadWeights(ctx, &pb.WeightsRequest{Stage: stage})
 	if err != nil {
@@ -79,7 +80,7 @@ func (d *download) Read(b []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		d.watchdog.Reset(conductorPatience)
+		d.watchdog.Reset(core.LeaderPatience)
 		if d.unread = piece.Data; d.rate > 0 {
 			time.Sleep(time.Duration(float32(len(d.unread)) / d.rate * float32(time.Second)))
 		}

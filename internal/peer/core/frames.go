@@ -1,0 +1,124 @@
+package core
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+)
+
+// Receive takes a frame from a connection, on which it took so many bytes. It does not keep the payload.
+func (c *Core) Receive(now time.Time, from uint64, f wire.Frame, bytes int) {
+	if f.Kind.IsPipeline() {
+		if isNews := c.Station.Receive(now, from, f); isNews {
+			c.settleStation()
+		}
+		return
+	}
+	c.Sender.Received(now, bytes)
+	if f.Kind.IsFetch() && f.To != 0 && f.To != c.config.ID && !c.Member.Serves(f.To) && !c.links.IsConnected(f.To) {
+		return // any number is an ID, and each would get a queue
+	}
+	c.Member.Receive(now, from, f)
+	if f.Kind == wire.Want && c.State.readsResults { // it may be for a file that is yet to be read
+		c.wantedAt = now
+	}
+	if f.Kind == wire.Kept && c.Member.Has(f.Step, f.Name) {
+		c.host.Wake(CallsDue)
+	}
+	c.Settle(now)
+}
+
+// Lost says that a connection broke.
+func (c *Core) Lost(now time.Time, neighbour uint64) {
+	c.Member.Lost(neighbour)
+	c.Settle(now)
+}
+
+// Pump reduces one chunk, and makes a write or two, so that no call takes long. If there was nothing to do, wake says when
+// there may be, or is zero if only an event can help.
+func (c *Core) Pump(now time.Time) (isAtWork bool, wake time.Time) {
+	reduced := c.Member.Work()
+	// A free connection is offered to a parcel first, as a round's frame may take long to drip through it.
+	sentParcel, parcelAt := c.sendParcel(now)
+	sentChunks, wake := c.sendChunks(now)
+	if wake.IsZero() || (!parcelAt.IsZero() && parcelAt.Before(wake)) {
+		wake = parcelAt
+	}
+	c.Member.Stirred() // by the pump itself, which is awake
+	c.Settle(now)
+	return reduced || sentParcel || sentChunks, wake
+}
+
+// sendChunks makes the pacer's next write, or says when there may be one.
+func (c *Core) sendChunks(now time.Time) (sent bool, wake time.Time) {
+	c.Sender.Serve(now, c.Member.Fetchers(), c.Member.Owes)
+	c.Member.Ration(now, c.Sender.Budget())
+	if enough := c.links.Drip(c.Sender.DripRate()); enough > 0 {
+		return false, now.Add(enough)
+	}
+	flow, wake := c.Sender.Next(now, func(f *pacing.Flow) bool {
+		return (f.Fetch || c.Member.Owes(f.To) || c.fills(now, f.To)) && c.links.CanSend(f.To)
+	})
+	if flow == nil {
+		return false, wake
+	}
+	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) { return c.nextFrame(now, flow, buffer) })
+	if bytes > 0 {
+		c.Sender.Sent(now, flow, bytes)
+		c.Station.Yield(now, bytes, flow.Fetch)
+	}
+	return true, time.Time{}
+}
+
+func (c *Core) fills(now time.Time, to uint64) bool {
+	return c.config.Filler != nil && c.Sender.Fills(now, to)
+}
+
+func (c *Core) nextFrame(now time.Time, flow *pacing.Flow, buffer []byte) (wire.Frame, bool) {
+	if flow.Fetch {
+		f, ok := c.Member.NextKept(flow.To, buffer)
+		if ok && c.IsLeaving() && c.Member.Has(f.Step, f.Name) {
+			c.noteServed(now, flow.To, f)
+		}
+		return f, ok
+	}
+	f, ok := c.Member.Next(now, flow.To, buffer)
+	if !ok && c.fills(now, flow.To) {
+		return wire.Frame{Kind: wire.Filler, Payload: c.config.Filler}, true
+	}
+	return f, ok
+}
+
+// sendParcel makes the station's next write, or says when there may be one.
+func (c *Core) sendParcel(now time.Time) (sent bool, wake time.Time) {
+	write, wake := c.Station.Next(now, c.links.CanSend)
+	if len(write.Frames) == 0 {
+		return false, wake
+	}
+	bytes := c.links.WriteAll(write.Hop, write.Frames)
+	c.Sender.Charge(now, write.Displaces)
+	c.Sender.Note(max(0, float64(bytes)-write.Displaces))
+	return true, wake
+}
+
+// TickStation is the station's clock, which may stop once it is not busy.
+func (c *Core) TickStation(now time.Time) (isBusy bool) {
+	c.Station.Tick(now)
+	c.settleStation()
+	return c.Station.IsBusy()
+}
+
+// settleStation does what the station's last event calls for.
+func (c *Core) settleStation() {
+	for _, letter := range c.Station.Letters() {
+		c.links.Post(letter.Hop, letter.Frame)
+	}
+	if c.Station.HasTask() {
+		c.host.Wake(TasksDue)
+	}
+	if c.Station.HasParcel() {
+		c.host.Wake(PumpDue)
+	}
+	c.host.Wake(StationDue)
+}
