@@ -38,7 +38,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Production && c.Coordinators == 0 {
-		return errors.New("nothing was restored: --production needs --coordinators, and 3 survive the loss of any one. " + controls.LoneCoordinator)
+		return fmt.Errorf("nothing was restored, as --production needs --coordinators. %s With 3, any one may be lost", controls.LoneCoordinator)
 	}
 	if live := ledger.LiveCoordinators(ctx, c.File); len(live) > 0 {
 		fmt.Fprintf(os.Stderr, "The run still answers at %s.\n", strings.Join(live, ", "))
