@@ -10,7 +10,7 @@ type Receipt struct {
 	Values  uint64 `json:"values"`
 	// ResultBits is the result's bits a value in a run with a target, and 0 in any other.
 	ResultBits int `json:"result_bits,omitempty"`
-	// ResultRate is the exact figure in a run with a bound on its noise, where ResultBits is rounded up.
+	// ResultRate is the exact figure, of which ResultBits is rounded up. It is 0 if nothing was lost, and in results of whole bits.
 	ResultRate float64 `json:"result_rate,omitempty"`
 	// Count is how many members the average has, and Weight their total.
 	Count  int     `json:"count"`
@@ -74,7 +74,7 @@ type Member struct {
 	Agreement   *float32 `json:"agreement,omitempty"`
 	Unconfirmed bool     `json:"unconfirmed,omitempty"`
 	OnDisk      bool     `json:"on_disk,omitempty"`
-	// With a target: how it was coded, and the mean of that in bits a value, without the scales.
+	// With a target: how it was coded, and the mean of that in bits a value, without the chunks' heads.
 	Coding []Range `json:"coding,omitempty"`
 	Bits   float64 `json:"bits,omitempty"`
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
+	// LeastPartBits is the coarsest that a target makes a member's parts.
+	LeastPartBits = quantize.OneBit
 	// LeastResultBits bounds the noise that everybody bears for one slow downlink.
-	LeastResultBits quantize.Bits = 4
+	LeastResultBits = quantize.FourBits
 	// MostRanges bounds a Coding, and with it the size of schedules and receipts.
 	MostRanges = 8
 )
@@ -46,6 +48,11 @@ func ReadCoding(message []*pb.Range) (c Coding) {
 		c = append(c, r)
 	}
 	return c
+}
+
+// canEncode is false of a coding in an earlier release's receipt, or in the record of a round that it left open.
+func (c Coding) canEncode() bool {
+	return !slices.ContainsFunc(c, func(r Range) bool { return !r.Bits.CanEncode() })
 }
 
 // Message is for a schedule or a receipt.
@@ -105,7 +112,7 @@ func (c Coding) String() string {
 	return text
 }
 
-// MeanBits does not count the scales.
+// MeanBits does not count the chunks' heads.
 func (c Coding) MeanBits() float64 { return c.Sum(0, quantize.Bits.Nominal) }
 
 // Noise is the expected squared error of a coded vector, over its squared norm.
@@ -146,10 +153,10 @@ func (s *Schedule) MeanCoder(group int) quantize.Coding {
 
 // BitsOfMeans is the precision of several groups' means, for that of their result.
 func BitsOfMeans(result quantize.Bits) quantize.Bits {
-	if result.IsRate() {
-		return quantize.MaxRate
+	if result == quantize.Lossless {
+		return result
 	}
-	return max(quantize.MaxBits, result)
+	return quantize.MaxRate
 }
 
 // A Coded is a schedule or a receipt.

@@ -132,7 +132,7 @@ func (s *Schedule) readSeats() (err error) {
 }
 
 func (s *Schedule) readCodings() error {
-	if s.ResultBits != uint32(s.Layout.Bits) {
+	if s.ResultBits != uint32(s.Layout.Bits) || s.ResultBits != 0 && !s.Layout.Bits.CanEncode() {
 		return fmt.Errorf("schedule for a result of %d bits", s.ResultBits)
 	}
 	s.Codings = make([]Coding, len(s.Seats))
@@ -140,7 +140,7 @@ func (s *Schedule) readCodings() error {
 		if !s.Lists(i) {
 			continue
 		}
-		if s.Codings[i] = ReadCoding(seat.Coding); (s.Codings[i] != nil) != (s.ResultBits > 0 && !seat.Guest) {
+		if s.Codings[i] = ReadCoding(seat.Coding); (s.Codings[i] != nil) != (s.ResultBits > 0 && !seat.Guest) || !s.Codings[i].canEncode() {
 			return fmt.Errorf("schedule with a bad coding for seat %d", i)
 		}
 	}

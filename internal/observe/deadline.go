@@ -43,7 +43,7 @@ func Requirement(settings *pb.Settings) string {
 }
 
 func targetRequirement(values, targetS float64) string {
-	upBytes, downBytes := quantize.Bits(quantize.MinBits).PerValue()/8, allreduce.LeastResultBits.PerValue()/8
+	upBytes, downBytes := allreduce.LeastPartBits.PerValue()/8, allreduce.LeastResultBits.PerValue()/8
 	if values == 0 {
 		return fmt.Sprintf("Within the target of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters, at 1 bit a value. "+
 			"`swarmweave plan --target` says what other links would do.", Duration(targetS), Figure(homeUplink/mbit), Figure(homeUplink*targetS/slack/upBytes/1e6))
@@ -55,7 +55,7 @@ func targetRequirement(values, targetS float64) string {
 // remedy names the settings with which transfers that take needS would be in time.
 func remedy(settings *pb.Settings, deadlineS, needS float64) string {
 	text := fmt.Sprintf("--deadline %v would do", time.Duration(math.Ceil(slack*needS))*time.Second)
-	coarsestS := needS * quantize.Bits(quantize.MinBits).PerValue() / quantize.Lossless
+	coarsestS := needS * allreduce.LeastPartBits.PerValue() / quantize.Lossless
 	if !allreduce.IsLossy(settings) && slack*coarsestS <= deadlineS {
 		text += ", and so would a --target, with some loss"
 	}

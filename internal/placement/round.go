@@ -49,7 +49,7 @@ func (m *model) wholeRound() forecast.Round {
 // gets coarser. Here it gets longer, so that placement sees the loss.
 func (m *model) quantized(r forecast.Round) forecast.Round {
 	plain := vector.Layout{Values: int(math.Ceil(m.work.VectorBytes / vector.ValueBytes)), ChunkValues: vector.ChunkValues}
-	s := precision.Situation{Vector: plain.Quantized(quantize.MinBits), Target: m.work.TargetS / wireOverhead, Pulls: slices.Repeat([]float64{1}, len(r.Peers))}
+	s := precision.Situation{Vector: plain.Quantized(quantize.OneBit), Target: m.work.TargetS / wireOverhead, Pulls: slices.Repeat([]float64{1}, len(r.Peers))}
 	s.Round, s.Owning = r, slices.Repeat([]planner.Owning{planner.Takes}, len(r.Peers))
 	s.Chunks = s.Vector.Chunks()
 	if m.work.Noise > 0 {

@@ -62,8 +62,8 @@ func (l Layout) bytes(values int) int64 {
 // Plain lays out the same chunks as a trainer has them.
 func (l Layout) Plain() Layout { return Layout{Values: l.Values, ChunkValues: l.ChunkValues} }
 
-// Alignment divides the places at which a trainer's tensors begin. The values of a quantized block share their
-// noise, so a small tensor must not share one with a large neighbour.
+// Alignment divides the places at which a trainer's tensors begin. A coded run's recipes and results are stored
+// with their tensors on whole blocks.
 func (l Layout) Alignment() int {
 	if l.Bits == 0 {
 		return 1

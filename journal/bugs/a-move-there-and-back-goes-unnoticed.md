@@ -1,6 +1,6 @@
 # After a move there and back, values that name no stage counted in the wrong one
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model testing [the check of such trainers](a-trainer-that-names-no-stage-is-believed.md) from outside. It takes a trainer of the local API or in Go that has no state and names no `stage`.
 
@@ -8,8 +8,10 @@
 
 **Cause.** The peer remembered one stage that the trainer knows, and a `status` after step 1 does not change that.
 
-**Fixed in part.** It also notes a stage that a `status` has shown. The hand-in is held to whichever of the two the peer is not in, and so is `stale` once.
+**Tried.** To note a stage that a `status` had shown, too. A restart between the two moves forgot it.
 
-**Left.** If the peer restarts between the two moves, it has forgotten the second stage. `seen.bin` has room for one, so that needs another stored format. To keep the shown one there would fail the commoner trainer that asks only for its step.
+**Fix.** [The peer presumes no stage](../580-a-trainer-says-what-it-has.md). With several, a hand-in that names none is refused.
 
-**Tests.** `TestAMoveThereAndBackIsAMoveToATrainerThatHasSeenIt` passes. `TestAMoveThereAndBackIsAMoveThoughThePeerRestartsInBetween` is expected to fail.
+**Tests.** `TestValuesThatNameNoStageCountOnlyWhereOneIsPossible`, `test_values_count_only_in_the_stage_that_they_name`.
+
+**Cost.** Such a trainer must now name its stage.

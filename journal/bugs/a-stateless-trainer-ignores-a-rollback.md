@@ -1,6 +1,6 @@
 # A trainer that named no state could ignore a rollback
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a review (K34).
 
@@ -17,4 +17,4 @@ Now `history` is checked without a `state` too, and `Peer.average` sends that of
 
 **Cost.** A program that reloaded by itself must now send `state` after a rollback.
 
-**What no fix can reach.** A new process that names no history sends the same messages whether it has loaded the lost weights or the right ones. To refuse both would end every restored run without states, and to tell them apart takes a field that every trainer must send. `test_nor_can_a_new_process_that_has_loaded_its_weights` is expected to fail.
+**A new process** that named no history was still believed, as it sends the same messages on lost weights and on the right ones. [Now both are refused](../580-a-trainer-says-what-it-has.md), once the step before was decided after the restore: `test_a_new_process_goes_on_in_a_restored_run_only_from_a_history_that_it_names`.

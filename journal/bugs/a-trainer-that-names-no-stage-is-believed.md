@@ -1,6 +1,6 @@
 # A trainer that named no stage had its values counted in another
 
-**Fixed.** WRONG. [A move around the first step](a-first-move-goes-unnoticed.md) took a second fix.
+**Fixed.** WRONG. [A move around the first step](a-first-move-goes-unnoticed.md) took a second fix, and [a rule](../580-a-trainer-says-what-it-has.md) has since replaced both, with their tests.
 
 **Found by** a model reading [the project's records](a-go-trainer-cannot-name-its-stage.md) (K35).
 

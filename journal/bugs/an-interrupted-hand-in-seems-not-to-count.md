@@ -1,6 +1,6 @@
 # `counted` can be wrong after an interrupted call
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model testing `Peer.average` from outside, on machines with several trainers.
 
@@ -8,7 +8,10 @@
 
 **Fixed in part.** Values with a NaN, which the machine had left out, were said to count. Every trainer had been given the `accepted` event as its own. Now only those whose input is in the hand-in are.
 
-**Left.** Values that do count are said not to, if the call ends between the reading of its input and that event: in 5 of 3,484 calls under constant interruptions, all with several trainers. The client never learns that hand-in's name, and the second call does not show it: once the step is over no input is read, and a machine's name is that of all its trainers' mean.
-The client cannot take the standing hand-in for its own, as an earlier process may have made it. The peer could hash every input and compare the second with the first, at the cost of one more pass in every step. That was not tried.
+**The rest.** Values that did count were said not to, if the call ended between the reading of its input and that event: in 5 of 3,484 calls under constant interruptions. The client never learnt that hand-in's name.
 
-**Tests.** `test_a_gpu_that_is_left_out_is_never_told_that_its_values_stand` passes. `test_values_count_though_their_call_was_interrupted_before_it_heard_so` is expected to fail.
+**Fix.** [The client names each input, and the reply lists those that count](../582-inputs-have-names.md).
+
+**Tests.** `test_a_gpu_that_is_left_out_is_never_told_that_its_values_stand`, `test_counted_is_right_though_a_call_ends_before_it_hears_anything`.
+
+**Cost.** One small synced write in each `Peer.average`.

@@ -1,6 +1,6 @@
 # After a restore or a forced start, a trainer that named no history went on with lost weights
 
-**Fixed.** WRONG
+**Fixed.** WRONG. [The peer no longer remembers where it has led a trainer](../580-a-trainer-says-what-it-has.md).
 
 **Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
 

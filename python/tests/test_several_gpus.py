@@ -58,7 +58,7 @@ def read_own_output(peer, index):
     """As a trainer of the local API may, it takes a coded result from the file that it has named."""
     values = torch.linspace(1, 2, 4096)
     peer.wait_for(1)
-    (file := peer.dir / "values").write_bytes((values * (1 + 2 * index)).numpy().tobytes())
+    (file := Path("/dev/shm", f"values-{os.getpid()}")).write_bytes((values * (1 + 2 * index)).numpy().tobytes())
     peer.client.call("average", step=1, weight=1, input=str(file), output=str(file))
     ratios = torch.frombuffer(bytearray(file.read_bytes()), dtype=torch.float32) / values
     file.unlink()

@@ -79,7 +79,7 @@ class Record:
             calls = self.hand_ins[m["name"], receipt["step"]]
             calls = [c for c in calls if c["valid"] and c["weight"] == claimed(m)]
             choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
-        for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
+        for chosen in itertools.product(*choices) if coding.is_sound(receipt, self.settings.target_s > 0) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
             digest, file, values = coding.result(receipt, inputs)
             self.expect(receipt, digest, file, values)

@@ -48,8 +48,8 @@ func main() {
 		samples = append(samples, load(path))
 	}
 	for _, s := range samples {
-		for _, bits := range []quantize.Bits{1, quantize.Rate(1.125), 3, quantize.Rate(3.125), quantize.Rate(4.5)} {
-			fmt.Printf("%-12s rate %-5t %.3f bits  %s\n", s.name, bits.IsRate(), bits.PerValue(), s.measure(bits))
+		for _, bits := range []quantize.Bits{quantize.Rate(1.125), quantize.Rate(3.125), quantize.Rate(4.5)} {
+			fmt.Printf("%-12s %.3f bits  %s\n", s.name, bits.PerValue(), s.measure(bits))
 		}
 	}
 	for bits := quantize.MinRate; bits <= quantize.MaxRate; bits += 4 {

@@ -13,17 +13,16 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-const chunkValues = 8192
+const chunkValues = 16384
 
 // Average does to a run of values what a round does: each sender codes its own, they are averaged, and the mean is
-// coded and decoded. The last of bits and of names is the result's. A sender with 2.2 bits has 3 in a fifth of the chunks.
+// coded and decoded. The last of bits and of names is the result's.
 //
 //export Average
 func Average(result, inputs *float32, senders, values, first int, bits, weights *float64, step uint64, names *uint64) {
-	codingOf := func(sender, start int) quantize.Coding {
-		turn := float64(uint32((first+start)/chunkValues)*2654435769) / (1 << 32)
+	codingOf := func(sender int) quantize.Coding {
 		return quantize.Coding{
-			Bits:     quantize.Bits(unsafe.Slice(bits, senders+1)[sender] + turn),
+			Bits:     quantize.Rate(unsafe.Slice(bits, senders+1)[sender]),
 			Rotation: quantize.NewRotation(step, unsafe.Slice(names, senders+1)[sender]),
 		}
 	}
@@ -38,11 +37,11 @@ func Average(result, inputs *float32, senders, values, first int, bits, weights 
 				end := min(start+chunkValues, values)
 				mean.Reset(first+start, end-start)
 				for sender, weight := range unsafe.Slice(weights, senders) {
-					coding := codingOf(sender, start)
+					coding := codingOf(sender)
 					coded = coding.Encode(coded[:0], in[sender*values:][start:end], first+start)
 					mean.Add(coding, coded, weight)
 				}
-				coding := codingOf(senders, start)
+				coding := codingOf(senders)
 				coding.Decode(out[start:end], mean.Append(coded[:0], coding), first+start)
 			}
 		})

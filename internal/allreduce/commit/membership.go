@@ -79,7 +79,7 @@ func mayHold(p *peer) bool { return (p.holds || p.unheard) && p.presence != Gone
 
 // coarsenForCopies makes a result with a target smaller, if that may let more members keep it.
 func (r *Round) coarsenForCopies() {
-	mayCoarsen := r.resultBits > allreduce.LeastResultBits && !r.resultBits.IsRate() && !r.refined // a bound on the noise comes first
+	mayCoarsen := r.resultBits.IsFiner(allreduce.LeastResultBits) && !r.refined // a bound on the noise comes first
 	isThere := func(p *peer) bool { return p.presence != Gone }
 	if mayCoarsen && !r.retrying && r.count((*peer).mayKeep) < min(Copies, r.count(isThere)) {
 		r.resultBits = allreduce.LeastResultBits

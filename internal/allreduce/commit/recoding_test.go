@@ -9,7 +9,7 @@ import (
 
 // This file has the search's codings. A peer holds only what is coded as its schedule says, as package member sees to.
 
-var fine, coarse = allreduce.Uniform(quantize.MaxBits), allreduce.Uniform(quantize.MinBits)
+var fine, coarse = allreduce.Uniform(quantize.MaxRate), allreduce.Uniform(quantize.OneBit)
 
 func (c codings) coding(i int) allreduce.Coding {
 	if c.coarse[i] {
@@ -25,7 +25,7 @@ func (c codings) resultBits() quantize.Bits {
 	case c.coarseResult:
 		return allreduce.LeastResultBits
 	}
-	return quantize.MaxBits
+	return quantize.MaxRate
 }
 
 func (c codings) number() uint8 {

@@ -60,6 +60,8 @@ type Handover struct {
 	// With a target: the codings by seat, and the result's bits.
 	Codings    []allreduce.Coding
 	ResultBits quantize.Bits
+	// Refined says that a bound on the noise has chosen them.
+	Refined bool
 }
 
 // An Inherited is one seat of a Handover.
@@ -74,7 +76,7 @@ func (r *Round) Resume(h Handover) {
 		return
 	}
 	r.attempt, r.fixed, r.closed = h.Attempt, h.Closed, h.Closed
-	r.codings, r.resultBits = slices.Clone(h.Codings), h.ResultBits
+	r.codings, r.resultBits, r.refined = slices.Clone(h.Codings), h.ResultBits, h.Refined
 	for i, was := range h.Seats {
 		p := &r.peers[i]
 		if p.Contribution, p.rejected = was.Contribution, was.Rejected; was.Dropped {

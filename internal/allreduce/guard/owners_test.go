@@ -224,7 +224,7 @@ func TestAResultThatTheSumsRefuteTooLateDoesNotCommit(t *testing.T) {
 
 // The heavy member's group has nearly the result for its mean, so that is coded twice.
 func TestTheSumsAllowForTheCodingOfTheGroupsMeans(t *testing.T) {
-	const chunks, bits = 16, quantize.Bits(8)
+	const chunks, bits = 16, quantize.MaxRate
 	dice, weights := rand.New(rand.NewPCG(1, 2)), []float64{32, 1}
 	coded := func(values []float32) []float32 {
 		coding, decoded := quantize.Coding{Bits: bits, Rotation: quantize.NewRotation(dice.Uint64())}, make([]float32, len(values))

@@ -29,7 +29,7 @@ type squares map[int]float64
 func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 
 // measuresResult is true in a pipeline too, whose receipts have the norm of the results, in any training run,
-// and in one with a bound on its noise.
+// and in a coded one.
 func (s *step) measuresResult() bool {
 	isAtRate := func(c allreduce.Coding) bool { return c.At(0).IsRate() }
 	return s.boundsNorms() || s.Pipelined || s.Guarded || s.Layout.Bits.IsRate() || (s.Layout.IsPlain() && slices.ContainsFunc(s.Codings, isAtRate))

@@ -25,7 +25,7 @@ const quantizedValues = 5*quantize.BlockValues + 50
 // newQuantizedStage has a target, and members that have yet to hand in. The codings are by seat.
 func newQuantizedStage(t *testing.T, codings ...allreduce.Coding) *garbledStage {
 	s := newGarbledStage(t, &garble.Dice{})
-	s.schedule.Step, s.schedule.Values, s.schedule.ResultBits = 2, quantizedValues, 4
+	s.schedule.Step, s.schedule.Values, s.schedule.ResultBits = 2, quantizedValues, uint32(quantize.FourBits)
 	s.recode(codings...)
 	for _, m := range s.members {
 		s.follow(m, proto.CloneOf(s.schedule))
@@ -78,14 +78,14 @@ func (s *garbledStage) wantSameAs(calm *garbledStage) {
 func TestNothingOutlivesItsCoding(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		codings := []allreduce.Coding{allreduce.Uniform(32), allreduce.Uniform(8), allreduce.Uniform(3), allreduce.Uniform(2)}
+		codings := []allreduce.Coding{allreduce.Uniform(32), allreduce.Uniform(quantize.MaxRate), allreduce.Uniform(quantize.Rate(3)), allreduce.Uniform(quantize.Rate(2))}
 		s := newQuantizedStage(t, codings...).handIn(0, 1, 2, 3)
 		underWay := map[[2]int][]wire.Frame{}
 		for range random.IntN(3000) {
 			from, to := random.IntN(4), random.IntN(4)
 			switch m, way := s.members[from], [2]int{from, to}; random.IntN(100) {
 			case 0:
-				if next := codings[from].Then(random.Float64(), quantize.Bits(1+random.IntN(8))); random.IntN(3) == 0 && len(next) <= allreduce.MostRanges {
+				if next := codings[from].Then(random.Float64(), quantize.Rate(float64(1+random.IntN(7)))); random.IntN(3) == 0 && len(next) <= allreduce.MostRanges {
 					codings[from] = next
 					s.recode(codings...)
 				}
@@ -126,10 +126,10 @@ func (s *garbledStage) settleWithReminders() {
 }
 
 func TestANewCodingCostsOnlyTheChunksThatItChanges(t *testing.T) {
-	fine := allreduce.Uniform(8)
+	fine := allreduce.Uniform(quantize.MaxRate)
 	s := newQuantizedStage(t, fine).handIn(0, 1, 2, 3)
 	s.settle(func(_, _ int, f wire.Frame) bool { return f.Chunk != 5 }) // so that no result is whole
-	s.recode(fine, fine, fine, fine.Then(0.5, 1))
+	s.recode(fine, fine, fine, fine.Then(0.5, quantize.OneBit))
 	for _, m := range s.members {
 		s.follow(m, proto.CloneOf(s.schedule))
 	}
@@ -140,11 +140,11 @@ func TestANewCodingCostsOnlyTheChunksThatItChanges(t *testing.T) {
 		return true
 	})
 	s.settleWithReminders()
-	s.wantSameAs(newQuantizedStage(t, fine, fine, fine, fine.Then(0.5, 1)).handIn(0, 1, 2, 3))
+	s.wantSameAs(newQuantizedStage(t, fine, fine, fine, fine.Then(0.5, quantize.OneBit)).handIn(0, 1, 2, 3))
 }
 
 func TestAPreviewIsSentButNotReported(t *testing.T) {
-	s := newQuantizedStage(t, allreduce.Uniform(2)).handIn(1, 2, 3)
+	s := newQuantizedStage(t, allreduce.Uniform(quantize.Rate(2))).handIn(1, 2, 3)
 	m, report := s.members[0], &pb.Report{}
 	input := s.open(0, normalValues(0), 100)
 	m.Preview(2, input)
@@ -154,12 +154,12 @@ func TestAPreviewIsSentButNotReported(t *testing.T) {
 	}
 	m.HandIn(s.now, 2, testkit.Must(m.Inspector().Finish(input)))
 	m.EndPreview(input)
-	s.wantSameAs(newQuantizedStage(t, allreduce.Uniform(2)).handIn(0, 1, 2, 3))
+	s.wantSameAs(newQuantizedStage(t, allreduce.Uniform(quantize.Rate(2))).handIn(0, 1, 2, 3))
 }
 
 func TestAPreviewThatFailsLeavesNoTrace(t *testing.T) {
 	for name, first := range map[string]struct{ sent, inspected float64 }{"a NaN": {math.NaN(), math.NaN()}, "a change": {1, 2}} {
-		s, data := newQuantizedStage(t, allreduce.Uniform(2)).handIn(1, 2, 3), normalValues(9)
+		s, data := newQuantizedStage(t, allreduce.Uniform(quantize.Rate(2))).handIn(1, 2, 3), normalValues(9)
 		binary.LittleEndian.PutUint32(data, math.Float32bits(float32(first.sent)))
 		m, input := s.members[0], s.open(0, data, 99)
 		m.Preview(2, input)
@@ -171,10 +171,10 @@ func TestAPreviewThatFailsLeavesNoTrace(t *testing.T) {
 		m.EndPreview(input)
 
 		// The conductor finds that the results have another tag than the hand-ins make, and has the stage try again.
-		calm := newQuantizedStage(t, allreduce.Uniform(2))
+		calm := newQuantizedStage(t, allreduce.Uniform(quantize.Rate(2)))
 		for _, stage := range []*garbledStage{s.handIn(0), calm.handIn(0, 1, 2, 3)} {
 			stage.schedule.Attempt, stage.schedule.Seats[0].HandIn, stage.schedule.Seats[0].Weight = 2, 100, 1
-			stage.recode(allreduce.Uniform(2))
+			stage.recode(allreduce.Uniform(quantize.Rate(2)))
 			for _, m := range stage.members {
 				stage.follow(m, proto.CloneOf(stage.schedule))
 			}
@@ -185,10 +185,10 @@ func TestAPreviewThatFailsLeavesNoTrace(t *testing.T) {
 }
 
 func TestADecodingIsCheckedBeforeItIsUsed(t *testing.T) {
-	s := newQuantizedStage(t, allreduce.Uniform(2)).handIn(0, 1, 2, 3)
+	s := newQuantizedStage(t, allreduce.Uniform(quantize.Rate(2))).handIn(0, 1, 2, 3)
 	s.settle(all)
 	result := s.members[0].Holding()
-	receipt := &pb.Receipt{Step: 2, Values: quantizedValues, ResultBits: 4, Digest: s.progressOf(s.members[0]).Digest}
+	receipt := &pb.Receipt{Step: 2, Values: quantizedValues, ResultBits: uint32(quantize.FourBits), Digest: s.progressOf(s.members[0]).Digest}
 	want := make(smallFile, 4*quantizedValues)
 	testkit.Must(result.Reading().Decode(allreduce.LayoutOf(receipt, fuzzedChunkValues), allreduce.ResultCoder(receipt), want))
 
@@ -203,7 +203,7 @@ func TestADecodingIsCheckedBeforeItIsUsed(t *testing.T) {
 
 func TestAnEarlyCheckSparesOnlyWhatItHasJustRead(t *testing.T) {
 	const chunks = 32
-	s := newQuantizedStage(t, allreduce.Uniform(2))
+	s := newQuantizedStage(t, allreduce.Uniform(quantize.Rate(2)))
 	s.schedule.Step, s.schedule.Values, s.schedule.Slices, s.schedule.Mirrors = 3, chunks*quantize.BlockValues, []*pb.Slice{{Owner: 1, To: chunks}}, nil
 	for _, seat := range s.schedule.Seats {
 		seat.Group = 0
@@ -228,7 +228,7 @@ func TestAnEarlyCheckSparesOnlyWhatItHasJustRead(t *testing.T) {
 		t.Error("want no other check yet")
 	}
 
-	decoding := m.Holding().TakeDecoding(&pb.Receipt{Step: 3, ResultBits: 4, Digest: s.progressOf(m).Digest})
+	decoding := m.Holding().TakeDecoding(&pb.Receipt{Step: 3, ResultBits: uint32(quantize.FourBits), Digest: s.progressOf(m).Digest})
 	file := decoding.File.(smallFile)
 	if file[len(file)-1]++; !decoding.IsStillSound(s.now) || decoding.IsStillSound(s.now.Add(5*time.Minute)) {
 		t.Error("want a chunk that was checked spared at first, and read again later")
@@ -249,8 +249,8 @@ func TestALevelPacesPartsByTheirOwnBitsAndNotByTheFirstOnes(t *testing.T) {
 		}
 		return sum
 	}
-	refined := allreduce.ReadCoding([]*pb.Range{{Bits: 1}, {FromTurn: 1, Bits: 8}})
-	if got, want := rate(refined), rate(allreduce.Uniform(8)); got < 0.9*want {
+	refined := allreduce.ReadCoding([]*pb.Range{{Bits: uint32(quantize.OneBit)}, {FromTurn: 1, Bits: uint32(quantize.MaxRate)}})
+	if got, want := rate(refined), rate(allreduce.Uniform(quantize.MaxRate)); got < 0.9*want {
 		t.Errorf("it sends %.0f bytes a second, where nearly all its parts need %.0f", got, want)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // badMemory flips a bit in so many means, after their checksums have been checked.
@@ -36,14 +37,14 @@ func (m *badMemory) Get(key member.Key) ([]byte, bool) {
 }
 
 func TestALoneMemberNoticesABitThatFlipsInItsResult(t *testing.T) {
-	for _, bits := range []uint32{0, 4} {
+	for _, bits := range []uint32{0, uint32(quantize.FourBits)} {
 		var digests [][]byte
 		for flips := range 2 {
 			now, data := time.Unix(1e9, 0), normalValues(1)
 			m := member.New(1, fuzzedChunkValues, &badMemory{flips: flips})
 			schedule := &pb.Schedule{Epoch: 1, Plan: 1, Step: 1, Values: quantizedValues, ResultBits: bits, Seats: []*pb.Seat{{Id: 1}}}
 			if bits > 0 {
-				schedule.Seats[0].Coding = allreduce.Uniform(6).Message()
+				schedule.Seats[0].Coding = allreduce.Uniform(quantize.Rate(6)).Message()
 			}
 			schedule.Slices = []*pb.Slice{{Owner: 1, To: uint32(allreduce.LayoutOf(schedule, fuzzedChunkValues).Chunks())}}
 			report := &pb.Report{Progress: &pb.Progress{Conflict: true}}

@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // oneBadRead flips a bit in one read of a part or a mean, after its checksum has been checked.
@@ -43,7 +44,7 @@ func agreedDigest(t *testing.T, bits, groups uint32, memory *oneBadRead) []byte 
 	for seat, storage := range []member.Storage{memory, smallStorage{}, smallStorage{}, smallStorage{}} {
 		schedule.Seats = append(schedule.Seats, &pb.Seat{Id: uint64(seat + 1), Group: uint32(seat) % groups})
 		if s.members = append(s.members, member.New(uint64(seat+1), chunkValues, storage)); bits > 0 {
-			schedule.Seats[seat].Coding = allreduce.Uniform(6).Message()
+			schedule.Seats[seat].Coding = allreduce.Uniform(quantize.Rate(6)).Message()
 		}
 	}
 	for group := range groups {
@@ -78,7 +79,7 @@ func agreedDigest(t *testing.T, bits, groups uint32, memory *oneBadRead) []byte 
 }
 
 func TestNoBitThatFlipsInAnOwnersMemoryChangesTheResult(t *testing.T) {
-	for _, bits := range []uint32{0, 4} {
+	for _, bits := range []uint32{0, uint32(quantize.FourBits)} {
 		for _, groups := range []uint32{1, 2} {
 			sound := &oneBadRead{}
 			want := agreedDigest(t, bits, groups, sound)

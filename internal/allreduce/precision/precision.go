@@ -109,7 +109,7 @@ func (s Situation) Plan() (c Choice, leastTarget float64) {
 	coarsest := s.within(most, math.Inf(1))
 	least := sync.OnceValue(func() float64 { return s.cut(coarsest).End })
 	// Four times the noise is a bit less for everybody who was not at the limit of its own link.
-	for each := s.negligibleNoise(most); ; each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) {
+	for each := s.negligibleNoise(most); ; each = max(4*each, quantize.MaxRate.Noise()/s.senders()) {
 		c = s.within(most, each)
 		if plan := s.cut(c); plan.End <= aim*s.Target || plan.End <= least()*(1+negligible) || c.equal(coarsest) {
 			leastTarget = likely.slowestUpload(allreduce.LeastResultBits) + endingTrips*s.RoundTrip
@@ -147,7 +147,7 @@ func (s *Situation) trusted() []float64 {
 			rates[link(i)] = min(rates[link(i)], max(usual, own*max(1, s.Deadline/2/s.Target), s.vectorBytes(coarsest)/(aim*s.Target)))
 		}
 	}
-	trust(forecast.Uplink, ups, quantize.MinBits)
+	trust(forecast.Uplink, ups, allreduce.LeastPartBits)
 	trust(forecast.Downlink, downs, allreduce.LeastResultBits)
 	return rates
 }
@@ -164,7 +164,7 @@ func (s *Situation) negligibleNoise(most Choice) float64 {
 	return negligible * unavoidable / s.senders()
 }
 
-// cut plans the round for a choice. To lose nothing costs four times the bytes of 8 bits, and gains next to
+// cut plans the round for a choice. To lose nothing costs over four times the bytes of 7 bits, and gains next to
 // nothing, so it is not done on the strength of a guess.
 func (s Situation) cut(c Choice) planner.Plan {
 	lossless := c.Result == quantize.Lossless
@@ -245,7 +245,7 @@ func (s *Situation) uploadTime() float64 {
 func (s *Situation) slowestUpload(result quantize.Bits) (seconds float64) {
 	for i := range s.Peers {
 		if s.isUploading(i) {
-			seconds = max(seconds, (s.vectorBytes(quantize.MinBits)+ackShare*s.vectorBytes(result))/s.Rates[forecast.Uplink(i)])
+			seconds = max(seconds, (s.vectorBytes(allreduce.LeastPartBits)+ackShare*s.vectorBytes(result))/s.Rates[forecast.Uplink(i)])
 		}
 	}
 	return seconds
@@ -281,9 +281,9 @@ func (s *Situation) senders() (count float64) {
 func (s *Situation) within(c Choice, each float64) Choice {
 	shares := s.shares()
 	enough := func(share float64, least, most quantize.Bits) quantize.Bits {
-		for _, bits := range quantize.Precisions {
-			if bits >= least && share*bits.Noise() <= each {
-				return min(bits, most)
+		for _, bits := range rungs {
+			if !least.IsFiner(bits) && most.IsFiner(bits) && share*bits.Noise() <= each {
+				return bits
 			}
 		}
 		return most
@@ -292,9 +292,9 @@ func (s *Situation) within(c Choice, each float64) Choice {
 	for i, coding := range c.Codings {
 		most := quantize.Bits(quantize.Lossless)
 		if !s.sends(i) { // it may be let in when the round has no time to spare
-			most = quantize.MaxBits
+			most = quantize.MaxRate
 		}
-		if bits := enough(shares[i], quantize.MinBits, most); bits <= coding.At(1) {
+		if bits := enough(shares[i], allreduce.LeastPartBits, most); !bits.IsFiner(coding.At(1)) {
 			coding = allreduce.Uniform(bits)
 		}
 		next.Codings = append(next.Codings, coding)
@@ -306,10 +306,13 @@ func (c Choice) equal(other Choice) bool {
 	return c.Result == other.Result && slices.EqualFunc(c.Codings, other.Codings, slices.Equal)
 }
 
-// finest returns the most bits between two that pass a test, or else the least.
+// rungs are a bit apart, for the choices of which each try takes a plan of the round.
+var rungs = []quantize.Bits{quantize.OneBit, quantize.Rate(2), quantize.Rate(3), quantize.FourBits, quantize.Rate(5), quantize.Rate(6), quantize.MaxRate, quantize.Lossless}
+
+// finest returns the finest rung between two precisions that passes a test, or else the least.
 func finest(most, least quantize.Bits, passes func(quantize.Bits) bool) quantize.Bits {
-	for _, bits := range slices.Backward(quantize.Precisions) {
-		if bits <= most && bits > least && passes(bits) {
+	for _, bits := range slices.Backward(rungs) {
+		if !bits.IsFiner(most) && bits.IsFiner(least) && passes(bits) {
 			return bits
 		}
 	}
@@ -317,15 +320,14 @@ func finest(most, least quantize.Bits, passes func(quantize.Bits) bool) quantize
 }
 
 // fit keeps a coding before some turn, and makes it as fine after that as will fit, though no finer than it is there.
-// A link that has room for a fraction of a bit spends it on the first of those turns.
 func fit(c allreduce.Coding, from float64, fits func(allreduce.Coding) bool) allreduce.Coding {
-	const fractions = 16
-	bits := finest(c.At(from), quantize.MinBits, func(bits quantize.Bits) bool { return fits(c.Then(from, bits)) })
-	if bits >= min(c.At(from), quantize.MaxBits) {
-		return c.Then(from, bits)
+	most := c.At(from)
+	if most == quantize.Lossless && fits(c.Then(from, most)) {
+		return c.Then(from, most)
 	}
-	mixed := func(finer int) allreduce.Coding {
-		return c.Then(from, bits+1).Then(from+(1-from)*float64(finer)/fractions, bits)
-	}
-	return mixed(sort.Search(fractions-1, func(finer int) bool { return !fits(mixed(finer + 1)) }))
+	finer := sort.Search(int(quantize.MaxRate-allreduce.LeastPartBits), func(finer int) bool {
+		next := allreduce.LeastPartBits + quantize.Bits(finer) + 1
+		return next.IsFiner(most) || !fits(c.Then(from, next))
+	})
+	return c.Then(from, allreduce.LeastPartBits+quantize.Bits(finer))
 }

@@ -1,6 +1,7 @@
 package precision_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -23,9 +24,9 @@ type kind struct {
 // homes has its first peer on 10 Mbit/s, its fifth on 20, and its last on 1,000.
 var homes = []kind{{4, 10, 200}, {4, 20, 200}, {8, 1000, 1000}}
 
-// situationOf has a vector of 100 million values, which takes 320 s without loss on 10 Mbit/s, and 12 s at one bit.
+// situationOf has a vector of 100 million values, which takes 320 s without loss on 10 Mbit/s, and 11 s at one bit.
 func situationOf(target float64, kinds ...kind) precision.Situation {
-	s := precision.Situation{Target: target, Vector: vector.Layout{Values: 100e6, ChunkValues: vector.ChunkValues}.Quantized(4)}
+	s := precision.Situation{Target: target, Vector: vector.Layout{Values: 100e6, ChunkValues: vector.ChunkValues}.Quantized(quantize.FourBits)}
 	s.Chunks, s.MostOwners, s.LastCall = s.Vector.Chunks(), 64, 1e6
 	for _, k := range kinds {
 		for range k.count {
@@ -60,15 +61,15 @@ func TestBitsGoWhereTheyCutTheNoise(t *testing.T) {
 	s.Pulls[14] = 4
 	c, _ := s.Plan()
 	slowest, slow, heavy, fast := c.Codings[0].MeanBits(), c.Codings[4].MeanBits(), c.Codings[14].MeanBits(), c.Codings[15].MeanBits()
-	if slowest > 1.2 || slow < 2 || slow > 2.5 || fast < 4 || heavy < fast+2 || heavy > quantize.MaxBits {
+	if slowest > 1.2 || slow < 2 || slow > 2.5 || fast < 4 || heavy < fast+2 || heavy > quantize.MaxRate.Nominal() {
 		t.Errorf("got %v, %v, %v and %v bits", slowest, slow, fast, heavy)
 	}
 }
 
 func TestAnImpossibleTargetNamesTheLeast(t *testing.T) {
 	c, least := situationOf(5, homes...).Plan()
-	if _, again := situationOf(least, homes...).Plan(); c.Codings[0].MeanBits() != 1 || c.Result != 4 || least < 12 || least > 13 || again > least {
-		t.Errorf("got %v and a result of %d bits in %v s, and then %v", c.Codings[0], c.Result, least, again)
+	if _, again := situationOf(least, homes...).Plan(); c.Codings[0].MeanBits() != 1 || c.Result != quantize.FourBits || least < 11 || least > 12 || again > least {
+		t.Errorf("got %v and a result of %v bits in %v s, and then %v", c.Codings[0], c.Result.Nominal(), least, again)
 	}
 }
 
@@ -86,32 +87,32 @@ func TestAnOverrunCostsBitsOnlyUntilTheSlowestSetsThePace(t *testing.T) {
 func TestNothingIsLosslessOnAGuess(t *testing.T) {
 	s := situationOf(1000, homes...)
 	s.Proven[forecast.Uplink(0)], s.Deadline = 2*mbit, 10_000
-	if c, _ := s.Plan(); c.Result != quantize.MaxBits || c.Codings[0].MeanBits() != quantize.MaxBits {
+	if c, _ := s.Plan(); c.Result != quantize.MaxRate || c.Codings[0].At(0) != quantize.MaxRate {
 		t.Errorf("got %v, and a result of %d bits", c.Codings[0], c.Result)
 	}
 }
 
 func TestAWrongGuessCostsAtMostHalfTheDeadline(t *testing.T) {
-	for proven, want := range map[float64]quantize.Bits{0: 1, 5: 2, 10: 4} {
+	for proven, want := range map[float64]float64{0: 1, 5: 2, 10: 4} {
 		s := situationOf(15, kind{8, 1000, 1000})
 		for i := range 4 { // or the others would vouch for it
 			s.Proven[forecast.Uplink(i)], s.Deadline = max(1, proven*mbit), 100
 		}
-		if c, least := s.Plan(); c.Codings[0].At(0) != want || least > 1 {
+		if c, least := s.Plan(); math.Ceil(c.Codings[0].MeanBits()) != want || least > 1 {
 			t.Errorf("with %v Mbit/s proven: got %v, and a least target of %v s", proven, c.Codings[0], least)
 		}
 	}
 }
 
 func TestTheResultHasFewerBitsWhereDeathsAreLikely(t *testing.T) {
-	var got []quantize.Bits
-	for _, perMinute := range []float64{0, 0.01, 0.3, 1} {
+	var got []float64
+	for _, perMinute := range []float64{0, 0.01, 0.3, 2} {
 		s := situationOf(25, kind{12, 20, 100}, kind{4, 1000, 1000})
 		for i := range s.Peers {
 			s.Peers[i].Hazard = perMinute / 60
 		}
 		c, _ := s.Plan()
-		got = append(got, c.Result)
+		got = append(got, c.Result.Nominal())
 	}
 	if got[0] != got[1] || got[2] > got[1] || got[3] >= got[1] {
 		t.Errorf("got %v bits", got)
@@ -123,7 +124,7 @@ func TestTheResultLeavesAJoinerRoom(t *testing.T) {
 	s.Peers[8], s.Owning[8] = forecast.Peer{}, planner.Cannot
 	without, _ := s.Plan()
 	s.Followers, s.Period = []int{8}, 40.5
-	if with, _ := s.Plan(); without.Result != quantize.Lossless || with.Result != 5 {
+	if with, _ := s.Plan(); without.Result != quantize.Lossless || with.Result != quantize.Rate(5) {
 		t.Errorf("the result has %d bits without it, and %d with it", without.Result, with.Result)
 	}
 }
@@ -142,17 +143,17 @@ func TestALoneMemberLosesBitsOnlyOfAResultThatOthersFetch(t *testing.T) {
 	followed.Peers[1], followed.Owning[1], followed.Followers, followed.Period = forecast.Peer{}, planner.Cannot, []int{1}, 10
 	alone.Archived = true
 	for _, s := range []precision.Situation{alone, followed} {
-		if c, _ := s.Plan(); c.Result != allreduce.LeastResultBits || c.Codings[0].MeanBits() <= float64(c.Result) {
+		if c, _ := s.Plan(); c.Result != allreduce.LeastResultBits || c.Codings[0].MeanBits() <= c.Result.Nominal() {
 			t.Errorf("among %d peers it has %v", len(s.Peers), c)
 		}
 	}
 }
 
-// underWay has every member at 8 bits, with a share of every flow done. The last peer owns all.
+// underWay has every member at 7 bits, with a share of every flow done. The last peer owns all.
 func underWay(s precision.Situation, elapsed, done float64) (precision.Situation, precision.Progress) {
-	p := precision.Progress{Choice: precision.Choice{Result: 8}, Elapsed: elapsed}
+	p := precision.Progress{Choice: precision.Choice{Result: quantize.MaxRate}, Elapsed: elapsed}
 	for range s.Peers {
-		p.Codings = append(p.Codings, allreduce.Uniform(8))
+		p.Codings = append(p.Codings, allreduce.Uniform(quantize.MaxRate))
 		p.Uploads = append(p.Uploads, precision.Upload{Age: elapsed, Due: 1000, Flows: []precision.Flow{{Chunks: float64(s.Chunks), Turn: done}}})
 	}
 	s.Situation = s.With(p.Choice)
@@ -173,7 +174,7 @@ func TestAFallenUplinkSendsTheRestMoreCoarsely(t *testing.T) {
 	}
 	s.Rates[forecast.Uplink(0)] = 20 * mbit
 	got := s.ReviseMembers(p)
-	if rest := got[0].Sum(0.5, quantize.Bits.PerValue) * 100 / 20; got[0].At(0.5) != 8 || rest > 6.8 || rest < 5.5 || len(got[1]) > 1 {
+	if rest := got[0].Sum(0.5, quantize.Bits.PerValue) * 100 / 20; got[0].At(0.5) != quantize.MaxRate || rest > 6.8 || rest < 5.5 || len(got[1]) > 1 {
 		t.Errorf("got %v, whose rest takes %.1f s", got, rest)
 	}
 	s.Guessed = []bool{true}
@@ -184,29 +185,29 @@ func TestAFallenUplinkSendsTheRestMoreCoarsely(t *testing.T) {
 
 func TestALinkThatProvesFasterSendsTheRestMoreFinely(t *testing.T) {
 	s, p := underWay(situationOf(12, fibre...), 1, 0.1)
-	p.Codings[0], s.Proven[forecast.Uplink(0)] = allreduce.Uniform(1), 10*mbit
+	p.Codings[0], s.Proven[forecast.Uplink(0)] = allreduce.Uniform(quantize.Rate(1)), 10*mbit
 	if got := s.ReviseMembers(p); len(got[0]) > 1 {
 		t.Errorf("before the proof: got %v", got[0])
 	}
 	s.Proven[forecast.Uplink(0)] = 40 * mbit
-	if got := s.ReviseMembers(p); got[0].At(0.5) != 1 || got[0].At(1) != 5 { // at its likely rate, half has left
+	if got := s.ReviseMembers(p); got[0].At(0.5) != quantize.OneBit || got[0].At(1) != quantize.FourBits { // at its likely rate, half has left
 		t.Errorf("after it: got %v", got[0])
 	}
 }
 
 func TestANewcomerWithRoomToSpareSendsEverythingAgain(t *testing.T) {
 	s, p := underWay(situationOf(180, fibre...), 1, 0.7)
-	p.Codings[0] = allreduce.Uniform(1)
+	p.Codings[0] = allreduce.Uniform(quantize.Rate(1))
 	s.Rates[forecast.Uplink(1)], p.Uploads[1].Flows[0].Turn = 5*mbit, 0
-	if got := s.ReviseMembers(p)[0]; got.MostNoise() > quantize.Bits(4).Noise() {
+	if got := s.ReviseMembers(p)[0]; got.MostNoise() > quantize.FourBits.Noise() {
 		t.Errorf("with 160 s to spare, it keeps %v", got)
 	}
 }
 
 func TestNothingIsSentAgainLateInARoundOrWithoutProof(t *testing.T) {
-	for elapsed, proven := range map[float64]float64{60: 100, 1: 3} {
+	for elapsed, proven := range map[float64]float64{60: 100, 1: 2.75} {
 		s, p := underWay(situationOf(180, fibre...), elapsed, 0.7)
-		p.Codings[0], s.Proven[forecast.Uplink(0)] = allreduce.Uniform(1), proven*mbit
+		p.Codings[0], s.Proven[forecast.Uplink(0)] = allreduce.Uniform(quantize.Rate(1)), proven*mbit
 		if got := s.ReviseMembers(p)[0]; p.Codings[0].FirstChange(got) < 0.7 {
 			t.Errorf("after %v s, with %v Mbit/s proven: got %v", elapsed, proven, got)
 		}
@@ -216,27 +217,27 @@ func TestNothingIsSentAgainLateInARoundOrWithoutProof(t *testing.T) {
 func TestAMemberThatHasUsedUpTheTargetIsJudgedByItsProgress(t *testing.T) {
 	s, p := underWay(situationOf(12, fibre...), 13, 0.99)
 	p.Uploads[0].Flows[0].Turn = 0.2
-	if got := s.ReviseMembers(p); got[0].At(1) != 1 || len(got[1]) > 1 {
+	if got := s.ReviseMembers(p); got[0].At(1) != quantize.OneBit || len(got[1]) > 1 {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestTheResultIsCoarsenedOnlyIfThatEndsTheRoundSooner(t *testing.T) {
-	for done, want := range map[float64]quantize.Bits{0.1: 4, 0.6: 8} {
+	for done, want := range map[float64]float64{0.1: 4, 0.6: 7} {
 		s, p := underWay(situationOf(12, fibre...), 8*done, done)
 		s.Rates[forecast.Downlink(0)] = 20 * mbit
-		if got := s.ReviseResult(p); got != want {
-			t.Errorf("with %v done: got %d bits, want %d", done, got, want)
+		if got := s.ReviseResult(p).Nominal(); got != want {
+			t.Errorf("with %v done: got %v bits, want %v", done, got, want)
 		}
 	}
 }
 
 func TestASecondResultTakesTheBitsThatTheTimeLeftAllows(t *testing.T) {
-	for elapsed, want := range map[float64]quantize.Bits{1: 8, 4: 6, 11: 4} {
+	for elapsed, want := range map[float64]float64{1: 7, 4: 6, 11: 4} {
 		s, p := underWay(situationOf(12, fibre...), elapsed, 0.9)
 		s.Retrying = true
-		if got := s.ReviseResult(p); got != want {
-			t.Errorf("after %v s: got %d bits, want %d", elapsed, got, want)
+		if got := s.ReviseResult(p).Nominal(); got != want {
+			t.Errorf("after %v s: got %v bits, want %v", elapsed, got, want)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (s Situation) refine(p Progress, likely []float64) []allreduce.Coding {
 	}
 	codings := slices.Clone(p.Codings)
 	noise, noises := s.Noise(p.Choice)
-	finest := Choice{Codings: slices.Repeat([]allreduce.Coding{allreduce.Uniform(quantize.MaxBits)}, len(s.Peers))}
+	finest := Choice{Codings: slices.Repeat([]allreduce.Coding{allreduce.Uniform(quantize.MaxRate)}, len(s.Peers))}
 	enough := s.within(finest, s.negligibleNoise(p.Choice))
 	for i, upload := range p.Uploads {
 		was, rate := p.Codings[i], s.Rates[forecast.Uplink(i)]
@@ -131,7 +131,7 @@ func (s *Situation) evidentRates(p Progress) []float64 {
 	rates := s.Hopeful().Rates
 	for i, upload := range p.Uploads {
 		if upload.Age > max(patience, min(s.Target, upload.Due)) {
-			arrived := s.frameBytes(quantize.MinBits) // so that no time is infinite
+			arrived := s.frameBytes(allreduce.LeastPartBits) // so that no time is infinite
 			for _, f := range upload.Flows {
 				arrived += f.Chunks * (p.Codings[i].Sum(0, s.frameBytes) - p.Codings[i].Sum(f.Turn, s.frameBytes))
 			}
@@ -157,7 +157,7 @@ func (s *Situation) coarsen(p Progress, member int, within float64) allreduce.Co
 		from := turn + lead*s.Rates[forecast.Uplink(member)]/s.vectorBytes(was.At(turn))
 		c := fit(was, from, func(c allreduce.Coding) bool { return takes(c) == within })
 		if len(c) >= allreduce.MostRanges { // the last range is for the worst
-			c = was.Then(from, quantize.MinBits)
+			c = was.Then(from, allreduce.LeastPartBits)
 		}
 		if len(c) <= allreduce.MostRanges && (takes(c) < takes(best) || (takes(c) == takes(best) && c.Noise() < best.Noise())) {
 			best = c
@@ -187,7 +187,7 @@ func (s *Situation) leastUploads(p Progress) (seconds float64) {
 			chunks += f.Chunks * (1 - f.Turn)
 		}
 		if s.isUploading(i) {
-			seconds = max(seconds, s.Peers[i].ReadyIn+(chunks*s.frameBytes(quantize.MinBits)+ackShare*s.resultLeft(i))/s.Rates[forecast.Uplink(i)])
+			seconds = max(seconds, s.Peers[i].ReadyIn+(chunks*s.frameBytes(allreduce.LeastPartBits)+ackShare*s.resultLeft(i))/s.Rates[forecast.Uplink(i)])
 		}
 	}
 	return seconds

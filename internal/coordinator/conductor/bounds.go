@@ -3,6 +3,7 @@ package conductor
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -98,10 +99,8 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 		rest += seen
 	}
 	noise := member.Coding().MostNoise()
-	// The error that it owns up to is within the bound on the noise, so it can hide no more than that.
-	if member.partError != nil && *member.partError > 0 {
-		largest, rest = max(0, largest-max(0, *member.partError-rest)), max(0, rest-*member.partError)
-	}
+	owned := member.creditedError()
+	largest, rest = max(0, largest-max(0, owned-rest)), max(0, rest-owned)
 	err := s.checkNorm(noise, largest+rest)
 	if err == nil {
 		return false
@@ -114,6 +113,19 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 	}
 	s.reject(now, member, why)
 	return true
+}
+
+// creditedError is how much of its parts' squares a member may put down to their coding, and so could hide there.
+// A bound on the noise limits that. A target does not, so there it is limited to the hardest values that were found.
+func (s *seat) creditedError() float64 {
+	const mostHardness = 8 // journal/584-one-coder.md
+	if s.partError == nil || !(*s.partError > 0) {
+		return 0
+	}
+	if s.stage.boundsNoise() {
+		return *s.partError
+	}
+	return min(*s.partError, mostHardness*s.Coding().MostNoise()*math.Pow(s.stage.settings.Bounds.GetNorm(), 2))
 }
 
 func (s *stage) checkNorm(noise, squares float64) error {

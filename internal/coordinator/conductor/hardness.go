@@ -68,7 +68,7 @@ func (s *stage) measureHardness(ofMeans float64) {
 
 	bits := s.round.ResultBits()
 	s.hardness.note(s.step, (ofResult+ofMeans)/without(ofResult+ofMeans), bits.Noise())
-	if noise := ofMeans / without(ofResult+ofMeans); noise > s.noiseBound()/4 { // the means get finer only with a lossless result
+	if noise := ofMeans / without(ofResult+ofMeans); s.boundsNoise() && noise > s.noiseBound()/4 { // the means get finer only with a lossless result
 		s.hardness.note(s.step, noise, quantize.MaxRate.Noise())
 	}
 

@@ -42,10 +42,14 @@ func (s *stage) isTooNoisy() bool {
 
 // isWithinNoise reports whether a result may be committed. If not, it waits for measurements, or has seen to another.
 func (s *stage) isWithinNoise(now time.Time) bool {
-	if !s.boundsNoise() {
+	if !s.hasTarget() {
 		return true
 	}
 	ofMeans, areMeansKnown := s.meansError()
+	if !s.boundsNoise() {
+		s.measureHardness(ofMeans) // which the guard allows for
+		return true
+	}
 	if untold := those(s.seats, (*seat).owesPartError); len(untold) > 0 || !areMeansKnown {
 		s.doWithout(now, untold)
 		return false
@@ -84,7 +88,6 @@ func (s *stage) refine(now time.Time, next precision.Choice) {
 	for i, seat := range s.seats {
 		if !slices.Equal(was.Codings[i], next.Codings[i]) {
 			s.noteCoding(now, seat, was.Codings[i])
-			seat.partError = nil
 			seat.wasHeld = seat.wasHeld || s.started() // so it has time to send again
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
@@ -71,6 +74,41 @@ func TestVectorsThatAreHardToCodeAreNotTakenToBeOverTheBoundOnNorms(t *testing.T
 	s := newNoisyScript(t, func(c *Config) { c.Settings.Bounds = &pb.Bounds{Norm: 1} })
 	if s.play(scriptedDeadline, s.coded(40, true)); len(s.outcome.GetMembers()) != noisyMembers {
 		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+// With a target, no bound on the noise limits what a member may put down to its coding.
+func TestWithATargetAMembersErrorExcusesOnlyWhatHardValuesCanHave(t *testing.T) {
+	for hardness, isMember := range map[float64]bool{6: true, 40: false} {
+		s := newNoisyScript(t, func(c *Config) { c.Settings.Noise, c.Settings.TargetMs, c.Settings.Bounds = 0, 1, &pb.Bounds{Norm: 1} })
+		s.play(scriptedDeadline, func(seat int) *pb.Progress {
+			p, its := s.coded(1, true)(seat), hardness*s.seats[0].Coding().Noise()
+			if p.Norms.PartSquares[0] = (1 + its) / noisyMembers; seat == 0 {
+				p.PartError = &its
+			}
+			return p
+		})
+		if !s.hasMember(1) || s.hasMember(0) != isMember {
+			t.Errorf("with %g times the usual error, the outcome is %v", hardness, s.outcome)
+		}
+	}
+}
+
+func TestARoundThatAnEarlierReleaseLeftInWholeBitsIsNotTakenUp(t *testing.T) {
+	for _, inWholeBits := range []func(*pb.Schedule){
+		func(m *pb.Schedule) { m.ResultBits = 4 },
+		func(m *pb.Schedule) { m.Seats[1].Coding = []*pb.Range{{Bits: 2}} },
+	} {
+		s := newNoisyScript(t, func(c *Config) { c.Settings.Noise, c.Settings.TargetMs = 0, 1 })
+		s.play(time.Second, s.coded(1, false))
+		left := proto.CloneOf(s.schedule)
+		inWholeBits(left)
+		if _, err := allreduce.Read(s.schedule, s.chunkValues); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := allreduce.Read(left, s.chunkValues); err == nil {
+			t.Errorf("a leader would take %v up", left)
+		}
 	}
 }
 

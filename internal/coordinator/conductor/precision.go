@@ -36,7 +36,7 @@ func (s *stage) recode(now time.Time, due bool) {
 		for i, seat := range s.seats {
 			// A joiner hands in late, as it must fetch the last result first. It has no time to find out that a guess was high.
 			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited && len(s.peers) > 1 {
-				choice.Codings[i] = allreduce.Uniform(quantize.MinBits)
+				choice.Codings[i] = allreduce.Uniform(allreduce.LeastPartBits)
 			}
 		}
 		s.recodeResult(choice.Result)
@@ -89,7 +89,7 @@ func (s *stage) recodeMembers(now time.Time, codings []allreduce.Coding) {
 }
 
 func (s *stage) noteCoding(now time.Time, seat *seat, was allreduce.Coding) {
-	if s.changed = true; s.started() {
+	if s.changed, seat.partError = true, nil; s.started() {
 		s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", seat.Coding())
 	}
 }
@@ -252,7 +252,7 @@ func (s *stage) spared() float64 { return precision.Spared(s.round.ResultBits(),
 // leastBytes is the size of the vector at its coarsest: as a contribution, or as the result.
 func (s *stage) leastBytes(way way) float64 {
 	if s.hasTarget() && way == outbound {
-		return float64(s.layout.In(quantize.MinBits).Bytes())
+		return float64(s.layout.In(allreduce.LeastPartBits).Bytes())
 	}
 	return float64(s.layout.Bytes())
 }

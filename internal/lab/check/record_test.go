@@ -18,6 +18,7 @@ import (
 // A record is a made-up run of a sound system, for tests to tamper with. Round n starts at
 // n * periodS, and its replies come after replyS.
 type record struct {
+	coded []byte // the result of a record with a target
 	*scenario.Scenario
 	events []history.Event
 }

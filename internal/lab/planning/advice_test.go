@@ -17,7 +17,7 @@ func advise(t *testing.T, targetS float64, links ...string) *Advice {
 	}
 	p := must(NewProblem(s, nil))
 	report := must(p.Plan(nil, 1))
-	if err := p.Advise(report, targetS); (err != nil) != (targetS < 1) || (err != nil && !strings.Contains(err.Error(), "--target 55s")) {
+	if err := p.Advise(report, targetS); (err != nil) != (targetS < 1) || (err != nil && !strings.Contains(err.Error(), "--target 54s")) {
 		t.Fatalf("want only a target under a second refused, with the least that would do, but got %v", err)
 	}
 	return report.Advice
@@ -31,7 +31,7 @@ func TestAdviceNamesTheLinkThatMeetsATarget(t *testing.T) {
 	if u := advice.Upgrade; u.Mbit != 23 || len(u.Peers) != 4 {
 		t.Errorf("wrong advice:%v", advice)
 	}
-	if p := advice.Precisions[0]; p.Noise == 0 || p.LongerNoise >= p.Noise || !strings.Contains(advice.String(), "8.00") {
+	if p := advice.Precisions[0]; p.Noise == 0 || p.LongerNoise >= p.Noise || !strings.Contains(advice.String(), "7.00") {
 		t.Errorf("wrong precisions:%v", advice)
 	}
 	// The advice holds, and less would not do.

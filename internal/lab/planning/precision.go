@@ -43,7 +43,7 @@ func (p *Problem) precisions(plan placement.Plan, targetS float64) (stages []Pre
 		situation, ids := p.situation(groups, targetS), slices.Concat(groups...)
 		choice, least := situation.Plan()
 		noise, byPeer := situation.Noise(choice)
-		stage := Precision{ResultBits: int(choice.Result), Noise: noise}
+		stage := Precision{ResultBits: int(choice.Result.Nominal()), Noise: noise}
 		for i, id := range ids {
 			if situation.Peers[i].Sends {
 				stage.Peers = append(stage.Peers, PeerPrecision{p.name(id), choice.Codings[i].MeanBits(), byPeer[i]})

@@ -19,6 +19,8 @@ type Receipt struct {
 	Values, ChunkValues int
 	ResultBits          int
 	Members             []Member
+	// HasTarget is false in a run with a bound on its noise.
+	HasTarget bool
 }
 
 // A Member is one contribution.
@@ -35,13 +37,15 @@ type Range struct {
 	Bits     int
 }
 
-// Validate demands at least 1 bit for every value of every member, and 4 for the result, unless all that lose anything are rates.
+// Validate demands rates, or no loss. With a target, every member has at least 1 bit for every value, and the result 4.
 func (r *Receipt) Validate() error {
 	const mostRanges = 8
-	within := func(bits, least int) bool { return least <= bits && bits <= 8 || bits == Lossless }
-	hasRate := func(m Member) bool { return len(m.Coding) > 0 && m.Coding[0].Bits > RateBase }
-	if r.ResultBits > RateBase || slices.ContainsFunc(r.Members, hasRate) {
-		within = func(bits, _ int) bool { return leastRate <= bits && bits <= mostRate || bits == Lossless }
+	within := func(precision, leastBits int) bool {
+		least := leastRate
+		if r.HasTarget {
+			least = RateBase + 16*leastBits
+		}
+		return least <= precision && precision <= mostRate || precision == Lossless
 	}
 	if !within(r.ResultBits, 4) {
 		return fmt.Errorf("its result has %d bits", r.ResultBits)
@@ -75,10 +79,10 @@ func (r *Receipt) bitsAt(m Member, first int) (bits int) {
 
 // linkBits is the precision in which groups exchange their means.
 func (r *Receipt) linkBits() int {
-	if r.ResultBits > RateBase {
-		return mostRate
+	if r.ResultBits == Lossless {
+		return Lossless
 	}
-	return max(8, r.ResultBits)
+	return mostRate
 }
 
 // MeanBits is what a member sent for each value, without the scales.

@@ -20,8 +20,7 @@ func bytesOf(values []float32) (data []byte) {
 
 func TestTheExampleOfTheDocument(t *testing.T) {
 	for bits, want := range map[int]string{
-		1: "16a4c59add8420ef 39f8789fcc218f3c", 2: "606bfa4180c5bb95 429b09796f4586ed",
-		4: "6ac114cf9d8084c3 aa8ea84c14509137", 8: "c7ea078e6f19f790 e377a9c24eee0fe6",
+		reference.RateBase + 16: "74e1d24a28a94350 5ab502a601c56be0", reference.RateBase + 64: "296d64e7492fcecc 4f8c0b77b4aee3d0",
 	} {
 		values, coded := make([]float32, 200), []byte(nil)
 		for i := range values {
@@ -35,20 +34,6 @@ func TestTheExampleOfTheDocument(t *testing.T) {
 }
 
 // Runs hardly ever have the values at which two readings of the document would part: zeros, subnormals, lone spikes.
-func TestTheProductAgreesOnValuesOfEverySize(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 20_000 {
-		values := make([]float32, 1+random.IntN(300))
-		exponent, spread, density := random.IntN(240)-152, 1+random.IntN(30), math.Pow(random.Float64(), 4)
-		for i := range values {
-			if random.Float64() < density {
-				values[i] = float32(math.Ldexp(random.NormFloat64(), exponent-random.IntN(spread)))
-			}
-		}
-		compare(t, random, 1+random.IntN(8), values)
-	}
-}
-
 func TestTheProductAgreesAtEveryRate(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for trial := range 2000 {
@@ -70,7 +55,7 @@ func compare(t *testing.T, random *rand.Rand, bits int, values []float32) {
 	t.Helper()
 	coding := reference.Coding{Bits: bits, Rotation: random.Uint64()}
 	product := quantize.Coding{Bits: quantize.Bits(coding.Bits), Rotation: quantize.Rotation(coding.Rotation)}
-	first := reference.BlockValues * random.IntN(1<<24)
+	first := quantize.BlockValues * random.IntN(1<<24)
 
 	want, wantCoded := slices.Clone(values), []byte(nil)
 	coding.Apply(want, first, &wantCoded)
@@ -85,12 +70,8 @@ func BenchmarkApply(b *testing.B) {
 	for i := range values {
 		values[i] = float32(random.NormFloat64())
 	}
-	for name, bits := range map[string]int{"whole": 4, "rate": reference.RateBase + 48} {
-		b.Run(name, func(b *testing.B) {
-			b.SetBytes(int64(4 * len(values)))
-			for b.Loop() {
-				reference.Coding{Bits: bits}.Apply(slices.Clone(values), 0, nil)
-			}
-		})
+	b.SetBytes(int64(4 * len(values)))
+	for b.Loop() {
+		reference.Coding{Bits: reference.RateBase + 48}.Apply(slices.Clone(values), 0, nil)
 	}
 }

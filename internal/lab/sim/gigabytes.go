@@ -20,8 +20,8 @@ const Gigabytes Story = "gigabytes"
 
 const (
 	gigabytesValues = 1.25e9
-	// A member's chunk is one block. On a link it is as large as four real ones.
-	magnification = 512
+	// A member's chunk is as short as its coding allows. On a link it is as large as 32 real ones.
+	magnification, shortChunkValues = 512, 1024
 	// TCP carries this share of a link's rate. It is a little low, for the heads of the frames that are left out.
 	goodput = 0.93
 	// A link charges a frame this much for its head and its TLS records.
@@ -57,7 +57,7 @@ func (w *world) chooseGigabytes(seed uint64) int {
 	for _, h := range homes {
 		w.attrition.kinds = append(w.attrition.kinds, slices.Repeat([]volunteer{h.volunteer}, h.count)...)
 	}
-	w.climate, w.chunkValues, w.calmAt = deaths, quantize.BlockValues/4, time.Hour
+	w.climate, w.chunkValues, w.calmAt = deaths, shortChunkValues/4, time.Hour
 	w.layout, w.ackShare = w.chunked(), 52.0/2/1448 // one for two packets
 	w.layout.Values = int(math.Floor(gigabytesValues / magnification))
 	w.settings = &pb.Settings{Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64, DeadlineMs: 300_000}
@@ -139,7 +139,9 @@ func (w *world) sizes(f wire.Frame) (payload, head int) {
 	case f.Kind == wire.Have || f.Kind == wire.Lost:
 		return len(f.Payload), wrappingBytes
 	}
-	return magnification * len(f.Payload), wrappingBytes
+	// A short chunk has a long one's head, and the bytes of three more blocks.
+	const headBytes, blocks = 64, shortChunkValues / quantize.BlockValues
+	return magnification * max(1, len(f.Payload)-headBytes) * blocks / (blocks + 3), wrappingBytes
 }
 
 // A GigabytesTally has an entry for each round of that story.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -60,9 +61,9 @@ type judge struct {
 
 	w            *world
 	handIns      map[handInKey]handIn
-	averages     map[stepKey][]byte // as they travel
-	results      map[stepKey][]byte // as trainers get them
-	finestResult map[stepKey]uint32 // in bits, of all that were announced
+	averages     map[stepKey][]byte  // as they travel
+	results      map[stepKey][]byte  // as trainers get them
+	finestResult map[stepKey]float64 // in bits, of all that were announced
 	acknowledged map[acknowledgement]bool
 	sentParts    map[sentPart][]uint64 // to whom
 	firstEpochs  map[uint64]uint64     // by step, the earliest under which a part was sent
@@ -121,7 +122,7 @@ func newJudge(w *world) judge {
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
-		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
+		results: map[stepKey][]byte{}, finestResult: map[stepKey]float64{},
 		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
 		waitedUntil: map[uint64]time.Duration{}, deliveries: map[[2]uint64]delivery{}, wasWhole: map[stepKey]bool{},
 		casebook: casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
@@ -147,7 +148,7 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 	last := j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}]
 	j.checkReserves(last, s)
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
-	j.finestResult[stepKey{s.Stage, s.Step}] = max(s.ResultBits, j.finestResult[stepKey{s.Stage, s.Step}])
+	j.finestResult[stepKey{s.Stage, s.Step}] = max(reference.Nominal(int(s.ResultBits)), j.finestResult[stepKey{s.Stage, s.Step}])
 	j.checkRecordIsKept(s)
 	j.summonSeats(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)

@@ -313,7 +313,7 @@ var plantedTargetBugs = []plantedBug{
 		{"coding.go", "ofPart, s.Seats[seat].Id)", "ofPart, 0)"},
 	}},
 	{"a group's mean is as coarse as the result", []edit{
-		{"coding.go", "max(quantize.MaxBits, result)", "result"},
+		{"coding.go", "return quantize.MaxRate", "return result"},
 	}},
 	{"an input that has changed is coded again", []edit{
 		{"member/storage.go", " && s.seals.agree(chunk, data)", " && (s.seals.agree(chunk, data) || true)"},

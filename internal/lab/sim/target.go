@@ -55,7 +55,7 @@ func (w *world) chunked() vector.Layout {
 // bulkValues is how many float32 values a link moves in the time of a chunk. Activations and states are sized by it.
 func (w *world) bulkValues() int {
 	if w.hasTarget {
-		return w.layout.In(1).Size(0) / vector.ValueBytes
+		return w.layout.In(allreduce.LeastPartBits).Size(0) / vector.ValueBytes
 	}
 	return w.chunkValues
 }
@@ -88,7 +88,7 @@ var targetMixes = []mix{
 // resultSize is that of the least result, in vectors as the slowest uplink sends them.
 func (w *world) resultSize() float64 {
 	if w.hasTarget {
-		return float64(w.layout.Bytes()) / float64(w.layout.In(1).Bytes())
+		return float64(w.layout.Bytes()) / float64(w.layout.In(allreduce.LeastPartBits).Bytes())
 	}
 	return 1
 }
@@ -144,7 +144,7 @@ func (p *peer) inspect(step uint64, data []byte, weight float64, then func(membe
 func (j *judge) codedAverage(r *pb.Receipt) reference.Piece {
 	layout := j.w.layoutOf(r.Stage)
 	codings := reference.Receipt{
-		Step: r.Step, Stage: uint64(r.Stage), Values: layout.Values, ChunkValues: layout.ChunkValues, ResultBits: int(r.ResultBits),
+		Step: r.Step, Stage: uint64(r.Stage), Values: layout.Values, ChunkValues: layout.ChunkValues, ResultBits: int(r.ResultBits), HasTarget: !j.w.hasNoise,
 	}
 	for _, m := range r.Members {
 		coded := reference.Member{ID: m.Id, Group: int(m.Group), Weight: m.Weight}
@@ -170,7 +170,7 @@ func (j *judge) countCodings(r *pb.Receipt, members []reference.Member) {
 	for _, m := range members {
 		t.Recoded += min(1, len(m.Coding)-1)
 	}
-	if r.ResultBits < j.finestResult[stepKey{r.Stage, r.Step}] {
+	if reference.Nominal(int(r.ResultBits)) < j.finestResult[stepKey{r.Stage, r.Step}] {
 		t.Coarsened++
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // No link can meet this target, so every vector is as coarse as it may be.
@@ -21,12 +22,12 @@ func TestAQuantizedResultFollowsFromItsReceiptAndOutlivesARestart(t *testing.T) 
 	handIns := s.handInAll(1, all)
 	receipt, groups := s.wantCommit(handIns)
 
-	codings := reference.Receipt{Step: 1, Values: values, ChunkValues: reference.ChunkValues, ResultBits: receipt.ResultBits}
+	codings := reference.Receipt{Step: 1, Values: values, ChunkValues: reference.ChunkValues, ResultBits: int(quantize.Rate(receipt.ResultRate)), HasTarget: true}
 	var inputs [][]byte
 	for _, m := range receipt.Members {
 		member := reference.Member{ID: testkit.Must(strconv.ParseUint(m.ID, 16, 64)), Group: m.Group, Weight: m.Weight}
 		for _, r := range m.Coding {
-			member.Coding = append(member.Coding, reference.Range{FromTurn: r.FromTurn, Bits: r.Bits})
+			member.Coding = append(member.Coding, reference.Range{FromTurn: r.FromTurn, Bits: int(quantize.Rate(r.Rate))})
 		}
 		codings.Members, inputs, groups[m.Group] = append(codings.Members, member), append(inputs, encode(groups[m.Group][0].gradient)), groups[m.Group][1:]
 	}

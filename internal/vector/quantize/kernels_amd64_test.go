@@ -33,7 +33,7 @@ func outcome(coding Coding, values []float32, hostile []byte) []byte {
 func TestVectorInstructionsGiveTheSameBits(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for trial := range 3000 {
-		coding := Coding{Precisions[trial%len(Precisions)], Rotation(random.Uint64())}
+		coding := Coding{precisions[trial%len(precisions)], Rotation(random.Uint64())}
 		values := awkward(random, 1+random.IntN(1500))
 		hostile := make([]byte, coding.Bits.Bytes(len(values)))
 		for i := range hostile {

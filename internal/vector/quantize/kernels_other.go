@@ -7,13 +7,6 @@ const useAVX2 = false
 // The compiler removes every call to these.
 var (
 	largestBitsAVX2 func(values *floats) uint32
-	toFixedAVX2     func(v *integers, values *floats, factor float32)
-	sumSquaresAVX2  func(v *integers) int64
-	toFloatAVX2     func(values *floats, v *integers, m *mask, unit, scale float32)
-	transformAVX2   func(v *integers, m *mask)
-	turnAVX2        func(v *integers, m *mask, by *angles)
-	packAVX2        func(planes *byte, bits int, v *integers, toCell float32, nearest *[cells]choice) int64
-	unpackAVX2      func(v *integers, planes *byte, bits int, levels *levelTable)
 	addWeightedAVX2 func(sums *float64, values *float32, count int, weight float64)
 
 	sumGroupsAVX2    func(sums, values *float32, groups int)

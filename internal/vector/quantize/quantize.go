@@ -1,41 +1,43 @@
 // Package quantize codes vectors in a few bits a value, without bias and without state. docs/coding.md fixes every byte.
 //
-// Whole bits follow EDEN (Vargaftik et al. 2022): a random rotation makes any block of values look normal, each is replaced
-// by the nearest of a few levels, and a scale for the block takes out the bias. Blocks are independent, so any run of them
-// can be coded at any time, with the same outcome. For rates, see rate.go: there that holds for whole chunks.
+// Chunks are independent, so any can be coded at any time and at any rate, with the same outcome: see rate.go.
 package quantize
 
 import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/commonweal/swarmweave/internal/assert"
 )
 
-// BlockValues is how many values are rotated together and share a scale.
+// BlockValues is the unit in which coded sizes are counted.
 const BlockValues = 128
 
 // MaxValue bounds the magnitudes that a member may hand in, so that no mean of means of them overflows.
 const MaxValue = 0x1p90
 
-// Bits is a precision: the whole bits spent on each value, not counting the scales, or else a Rate.
+// Bits is a precision, as the ledger stores it: a Rate, Lossless, or the whole bits of an earlier release's result.
+// Its number has no order, so use IsFiner.
 type Bits uint8
 
-// The whole ones are MinBits to MaxBits, and Lossless.
-const (
-	MinBits  = 1
-	MaxBits  = 8
-	Lossless = 32 // plain float32 values
-)
-
-// Precisions lists those, the coarsest first.
-var Precisions = []Bits{1, 2, 3, 4, 5, 6, 7, 8, Lossless}
+// Lossless is plain float32 values.
+const Lossless = 32
 
 // Valid reports whether b is a precision. Every other function of this package needs a valid one.
-func (b Bits) Valid() bool { return b >= MinBits && b <= MaxBits || b == Lossless || b.IsRate() }
+func (b Bits) Valid() bool { return b.isWhole() || b.CanEncode() }
+
+// CanEncode is false of those that can only be decoded.
+func (b Bits) CanEncode() bool { return b == Lossless || b.IsRate() }
+
+func (b Bits) isWhole() bool { return b >= 1 && b <= mostWholeBits }
+
+// IsFiner reports whether b loses less than another.
+func (b Bits) IsFiner(other Bits) bool { return b.Nominal() > other.Nominal() }
 
 // Coarsest is the least that a member may have sent in, if its round's result has b.
 func (b Bits) Coarsest() Bits {
-	if b <= MaxBits {
+	if b.isWhole() {
 		return 1
 	}
 	return MinRate
@@ -54,10 +56,11 @@ func (b Bits) Bytes(values int) int64 {
 	return int64(min(blocks+spareBlocks, sheets*sheetValues/BlockValues))*int64(b.blockBytes()) + int64(sheets)*sheetBytes
 }
 
-// PerValue is the bits that travel for each value, scales included.
+// PerValue is the bits that travel for each value, heads included.
 func (b Bits) PerValue() float64 { return float64(8*b.Bytes(sheetValues)) / sheetValues }
 
-// Noise is the expected squared error of a coded vector over its squared norm. It hardly depends on the values.
+// Noise is the expected squared error of a coded vector over its squared norm. That is for normal values:
+// where their size jumps every few dozen, it can be several times as much.
 func (b Bits) Noise() float64 {
 	if b == Lossless {
 		return 0
@@ -65,7 +68,7 @@ func (b Bits) Noise() float64 {
 	if b.IsRate() {
 		return rateNoises[b]
 	}
-	return [...]float64{1: 0.567, 0.131, 0.0348, 0.00927, 0.00243, 0.000627, 0.000164, 0.0000462}[b]
+	return wholeNoises[b]
 }
 
 func (b Bits) blockBytes() int {
@@ -97,8 +100,9 @@ type Coding struct {
 // Plain loses nothing.
 var Plain = Coding{Bits: Lossless}
 
-// Encode appends the coded values to b. A block with a NaN, an infinity or a value of 2^120 or more is coded as NaNs.
+// Encode appends the coded values to b. A chunk with a NaN, an infinity or a vast value is coded as NaNs.
 func (c Coding) Encode(b []byte, values []float32, first int) []byte {
+	assert.That(c.Bits.CanEncode(), "whole bits are only decoded")
 	start, size := len(b), int(c.Bits.Bytes(len(values)))
 	b = slices.Grow(b, size)[:start+size]
 	coded := b[start:]
@@ -106,22 +110,9 @@ func (c Coding) Encode(b []byte, values []float32, first int) []byte {
 		putFloats(coded, values)
 		return b
 	}
-	if c.Bits.IsRate() {
-		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
-			s.encode(coded, sheetAt(values, at), c.Bits, c.Rotation.key(first+at))
-		})
-		return b
-	}
-	var flips flips
-	for at := 0; at < len(values); at, coded = at+BlockValues, coded[c.Bits.blockBytes():] {
-		block := values[at:]
-		if len(block) < BlockValues {
-			block = make([]float32, BlockValues)
-			copy(block, values[at:])
-		}
-		c.Rotation.draw(&flips, first+at)
-		encodeBlock(coded[:c.Bits.blockBytes()], (*floats)(block), c.Bits, &flips)
-	}
+	c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
+		s.encode(coded, sheetAt(values, at), c.Bits, c.Rotation.key(first+at))
+	})
 	return b
 }
 
@@ -138,39 +129,26 @@ func (c Coding) Decode(values []float32, coded []byte, first int) bool {
 		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) { s.decode(sheetAt(values, at), coded) })
 		return true
 	}
-	var flips flips
-	for at := 0; at < len(values); at, coded = at+BlockValues, coded[c.Bits.blockBytes():] {
-		c.Rotation.draw(&flips, first+at)
-		if rest := values[at:]; len(rest) >= BlockValues {
-			decodeBlock((*floats)(rest), coded[:c.Bits.blockBytes()], c.Bits, &flips)
-		} else {
-			var padded floats
-			decodeBlock(&padded, coded, c.Bits, &flips)
-			copy(rest, padded[:])
-		}
-	}
+	c.decodeBlocks(values, coded, first)
 	return true
 }
 
-// Squares sums the squares of the values that coded stands for, padding included, without undoing the rotation.
-// Expect 1 + Noise times the sum before the coding. It is finite only if every value is, with room to average them.
+// Squares sums the squares of the values that coded stands for. Expect 1 + Noise times the sum before the coding.
+// It is finite only if every value is, and is a NaN for whole bits.
 func (b Bits) Squares(coded []byte) (sum float64) {
-	if b.IsRate() {
+	switch {
+	case b.IsRate():
 		b.eachSheet(coded, func(s *sheet, coded []byte, _ int) {
 			s.decode(s.values[:], coded)
 			sum += SumSquares(s.values[:])
 		})
-		return sum
-	}
-	if !b.Valid() || b != Lossless && len(coded)%b.blockBytes() != 0 {
+	case b == Lossless:
+		for ; len(coded) >= 4; coded = coded[4:] {
+			value := float64(math.Float32frombits(binary.LittleEndian.Uint32(coded)))
+			sum += value * value
+		}
+	default:
 		return math.NaN()
-	}
-	for ; b == Lossless && len(coded) >= 4; coded = coded[4:] {
-		value := float64(math.Float32frombits(binary.LittleEndian.Uint32(coded)))
-		sum += value * value
-	}
-	for ; b != Lossless && len(coded) > 0; coded = coded[b.blockBytes():] {
-		sum += blockSquares(coded[:b.blockBytes()], b)
 	}
 	return sum
 }
@@ -189,15 +167,7 @@ func (c Coding) IsFinite(coded []byte) bool {
 		}
 		return carried>>31 == 0
 	}
-	if c.Bits.IsRate() {
-		sound := true
-		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, _ int) { sound = sound && s.read(coded) })
-		return sound
-	}
-	for at := 0; at+scaleBytes <= len(coded); at += c.Bits.blockBytes() {
-		if !(scaleOf(coded[at:]) <= maxScale) {
-			return false
-		}
-	}
-	return true
+	sound := c.Bits.IsRate()
+	c.Bits.eachSheet(coded, func(s *sheet, coded []byte, _ int) { sound = sound && s.read(coded) })
+	return sound
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,7 +11,10 @@ import (
 	"testing"
 )
 
-var lossy = Precisions[:MaxBits]
+var (
+	lossy      = []Bits{OneBit, Rate(2), FourBits, MaxRate}
+	precisions = append(slices.Clone(lossy), Lossless)
+)
 
 // heavyTailed draws from Student's t with 4 degrees of freedom, which resembles a gradient.
 func heavyTailed(random *rand.Rand, count int) []float32 {
@@ -69,50 +71,34 @@ func TestTheDocumentedExample(t *testing.T) {
 		values[i] = float32(i*i%97-48) / 8
 	}
 	for bits, want := range map[Bits]string{
-		1: "16a4c59add8420ef 39f8789fcc218f3c",
-		2: "606bfa4180c5bb95 429b09796f4586ed",
-		4: "6ac114cf9d8084c3 aa8ea84c14509137",
-		8: "c7ea078e6f19f790 e377a9c24eee0fe6",
+		OneBit:   "74e1d24a28a94350 5ab502a601c56be0",
+		FourBits: "296d64e7492fcecc 4f8c0b77b4aee3d0",
 	} {
 		coding, decoded := Coding{bits, NewRotation(7, 3)}, make([]float32, len(values))
 		coded := coding.Encode(nil, values, 256)
 		coding.Decode(decoded, coded, 256)
 		first, second := sha256.Sum256(coded), sha256.Sum256(Plain.Encode(nil, decoded, 0))
 		if got := fmt.Sprintf("%x %x", first[:8], second[:8]); got != want {
-			t.Errorf("%d bits hash to %s, and docs/coding.md says %s", bits, got, want)
+			t.Errorf("%v bits hash to %s, and docs/coding.md says %s", bits.Nominal(), got, want)
 		}
 	}
 }
 
-func TestResultsThatAnOlderReleaseLeftOnDiskDecodeAsTheyDid(t *testing.T) {
-	coded, _ := hex.DecodeString("8e406144374c77583ea34931e83fe6bb602b6190a8c1a5005112241ca026155610055340" +
-		"715d86edef2a05e50b90f262ad46bd17c0c6d248500c0b400c18422526499062")
-	decoded := make([]float32, 200)
-	Coding{2, NewRotation(7, 3)}.Decode(decoded, coded, 256)
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(Plain.Encode(nil, decoded, 0))); got != "8d6c128764ee50fe" {
-		t.Errorf("they hash to %s", got)
-	}
-}
-
-func TestNoiseAndSquaresAreAsPromised(t *testing.T) {
+func TestSquaresAreThoseOfTheDecodedValues(t *testing.T) {
 	values := heavyTailed(rand.New(rand.NewPCG(2, 2)), 1<<17)
 	for _, bits := range lossy {
 		coding := Coding{bits, 5}
-		decoded := roundTrip(coding, values)
-		if got := relativeError(decoded, values); math.Abs(got/bits.Noise()-1) > 0.05 {
-			t.Errorf("%d bits have an error of %g, not %g", bits, got, bits.Noise())
-		}
-		got, want := bits.Squares(coding.Encode(nil, values, 0)), Plain.Bits.Squares(Plain.Encode(nil, decoded, 0))
+		got, want := bits.Squares(coding.Encode(nil, values, 0)), Plain.Bits.Squares(Plain.Encode(nil, roundTrip(coding, values), 0))
 		if math.Abs(got/want-1) > 1e-6 {
-			t.Errorf("at %d bits the squares are said to be %g, and are %g", bits, got, want)
+			t.Errorf("at %v bits the squares are said to be %g, and are %g", bits.Nominal(), got, want)
 		}
 	}
 }
 
 func TestARunIsCodedAsInTheWholeVector(t *testing.T) {
-	values := heavyTailed(rand.New(rand.NewPCG(3, 3)), 3000)
-	for _, bits := range Precisions {
-		const first = 5 * BlockValues
+	values := heavyTailed(rand.New(rand.NewPCG(3, 3)), 2*sheetValues)
+	for _, bits := range precisions {
+		const first = sheetValues
 		coding := Coding{bits, 9}
 		whole := coding.Encode(nil, values, 0)
 		if !bytes.Equal(whole, coding.Encode(coding.Encode(nil, values[:first], 0), values[first:], first)) {
@@ -126,26 +112,11 @@ func TestARunIsCodedAsInTheWholeVector(t *testing.T) {
 	}
 }
 
-func TestABlockDoesNotDrownInItsNeighbours(t *testing.T) {
-	values := heavyTailed(rand.New(rand.NewPCG(4, 4)), 4*BlockValues)
-	for i := range BlockValues {
-		values[i] *= 1e20
-		values[BlockValues+i] *= 1e-30
-		values[2*BlockValues+i] = 0
-	}
-	for _, bits := range lossy {
-		decoded := roundTrip(Coding{bits, 1}, values)
-		if got := relativeError(decoded[BlockValues:3*BlockValues], values[BlockValues:3*BlockValues]); got > 2*bits.Noise() {
-			t.Errorf("at %d bits, small values and zeros beside large ones have an error of %g", bits, got)
-		}
-	}
-}
-
 func TestWhatIsNotFiniteStaysSo(t *testing.T) {
 	for _, bad := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
 		values := make([]float32, 300)
 		values[299] = float32(bad)
-		for _, bits := range slices.Concat(Precisions, Rates) {
+		for _, bits := range append(slices.Clone(Rates), Lossless) {
 			coding := Coding{bits, 1}
 			if isFinite(bits.Squares(coding.Encode(nil, values, 0))) || isFinite(float64(roundTrip(coding, values)[299])) {
 				t.Errorf("%d bits hide a value of %v", bits, bad)
@@ -157,7 +128,7 @@ func TestWhatIsNotFiniteStaysSo(t *testing.T) {
 func isFinite(x float64) bool { return x-x == 0 }
 
 func TestTheLargestValuesSurviveEveryMean(t *testing.T) {
-	for _, bits := range slices.Concat(lossy, Rates) {
+	for _, bits := range Rates {
 		values := slices.Repeat([]float32{math.Nextafter32(MaxValue, 0)}, 64*BlockValues)
 		for rotation := range Rotation(3) { // a member's, its group's and its stage's
 			coding := Coding{bits, rotation}
@@ -175,7 +146,7 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 	var mean Mean
 	mean.Reset(0, count)
 	sums, total := make([]float64, count), 0.0
-	for _, bits := range Precisions {
+	for _, bits := range precisions {
 		coding, values, weight := Coding{bits, Rotation(bits)}, heavyTailed(random, count), random.Float64()
 		coded := coding.Encode(nil, values, 0)
 		if mean.Add(coding, coded[1:], weight) || !mean.Add(coding, coded, weight) {
@@ -190,7 +161,7 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 	for i, sum := range sums {
 		want[i] = float32(sum / total)
 	}
-	for _, result := range []Coding{Plain, {4, 99}} {
+	for _, result := range []Coding{Plain, {FourBits, 99}} {
 		if !bytes.Equal(mean.Append(nil, result), result.Encode(nil, want, 0)) {
 			t.Errorf("the mean at %d bits is wrong", result.Bits)
 		}
@@ -206,11 +177,8 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, bits uint8, coded []byte, count uint16) {
 		coding, values := Coding{Bits(bits), 1}, make([]float32, count)
 		sound := isFinite(coding.Bits.Squares(coded))
-		if !coding.Decode(values, coded, 0) || !sound || bits == Lossless || (coding.Bits.IsRate() && isFinite(SumSquares(values))) {
-			return
-		}
-		if i := slices.IndexFunc(values, func(x float32) bool { return !(math.Abs(float64(x)) < tooLarge) }); i >= 0 {
-			t.Fatalf("a sound block decodes to %v", values[i])
+		if coding.Decode(values, coded, 0) && sound && !isFinite(SumSquares(values)) {
+			t.Fatal("a sound chunk decodes to what is not finite")
 		}
 	})
 }
@@ -220,7 +188,7 @@ func BenchmarkCoding(b *testing.B) {
 	values := heavyTailed(rand.New(rand.NewPCG(6, 6)), 16384)
 	decoded, mean := make([]float32, len(values)), new(Mean)
 	mean.Reset(0, len(values))
-	for _, bits := range []Bits{1, 2, 4, 8, Lossless, Rate(1.5), Rate(3.25)} {
+	for _, bits := range []Bits{OneBit, Rate(1.5), Rate(3.25), MaxRate, Lossless} {
 		coding := Coding{bits, 1}
 		coded := coding.Encode(nil, values, 0)
 		run := func(name string, do func()) {
@@ -240,7 +208,7 @@ func BenchmarkCoding(b *testing.B) {
 
 func TestWhatIsNotFiniteIsFoundWithoutDecoding(t *testing.T) {
 	for value, finite := range map[float32]bool{0: true, -3: true, MaxValue: true, float32(math.Inf(-1)): false, float32(math.NaN()): false} {
-		for _, bits := range []Bits{1, 8, Lossless} {
+		for _, bits := range precisions {
 			coding, values := Coding{Bits: bits}, make([]float32, 300)
 			values[299] = value
 			coded := coding.Encode(nil, values, 0)

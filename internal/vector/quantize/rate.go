@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-// At a rate, values are not rotated, so each keeps the precision of its own neighbourhood. They are cut into segments of
+// Each value keeps the precision of its own neighbourhood. They are cut into segments of
 // like size, rounded to each segment's step with a dither that the decoder takes out again, and entropy coded.
 // The steps are as fine as will fit the rate's bytes.
 
@@ -21,11 +21,14 @@ const (
 	spareBlocks = 3
 	// With fewer numbers, a step that made use of every byte would depend on their dithers, and so bias them.
 	fewNumbers = 2048
+	quietNaN   = 0x7fc00000
 
 	rateBase = 64
 	// MinRate and MaxRate are 0.75 and 7 bits a value. Each precision between them has a sixteenth more than the last.
 	MinRate Bits = rateBase + 12
 	MaxRate Bits = rateBase + 112
+	// OneBit and FourBits are the rates of those names.
+	OneBit, FourBits Bits = rateBase + 16, rateBase + 64
 )
 
 // Rates lists them all, the coarsest first.
@@ -39,7 +42,7 @@ var Rates = func() (all []Bits) {
 // Rate is the precision with so many bits a value, which must be sixteenths.
 func Rate(bits float64) Bits { return rateBase + Bits(16*bits) }
 
-// IsRate tells rates from the whole bits of rotated blocks.
+// IsRate is false of Lossless, and of whole bits.
 func (b Bits) IsRate() bool { return b >= MinRate && b <= MaxRate }
 
 // Nominal is the bits a value as people are told them: without the scales of blocks, or the heads of sheets.
@@ -157,7 +160,7 @@ func (s *sheet) round(values []float32, coarseness int) {
 func (s *sheet) decode(values []float32, coded []byte) {
 	if !s.read(coded) {
 		for i := range values {
-			values[i] = math.Float32frombits(nanScale << 16)
+			values[i] = math.Float32frombits(quietNaN)
 		}
 		return
 	}

@@ -173,3 +173,14 @@ func TestADamagedSheetIsFiniteOrSaysThatItIsNot(t *testing.T) {
 		}
 	}
 }
+
+func FuzzCorrect(f *testing.F) {
+	random, coding := rand.New(rand.NewPCG(1, 2)), Coding{FourBits, 7}
+	from, to := coding.Encode(nil, normal(random, 300, 1), 0), coding.Encode(nil, normal(random, 300, 1), 0)
+	f.Add(FourBits.AppendCorrection(nil, from, to))
+	f.Fuzz(func(t *testing.T, correction []byte) {
+		if coded := bytes.Clone(from); !FourBits.Correct(coded, correction) && !bytes.Equal(coded, from) {
+			t.Error("a correction that was refused has changed the chunk")
+		}
+	})
+}

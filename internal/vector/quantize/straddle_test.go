@@ -4,13 +4,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestASmallTensorsErrorDoesNotDependOnItsNeighbour(t *testing.T) {
-	testkit.KnownBug(t, "a-block-straddles-two-tensors", "it has its neighbour's error")
-	random, coding := rand.New(rand.NewPCG(1, 2)), Coding{Bits: 4}
+	random, coding := rand.New(rand.NewPCG(1, 2)), Coding{Bits: FourBits}
 	small := normal(random, 8*BlockValues, 1)
 	errorBehind := func(largeValues int) float64 {
 		both := slices.Concat(normal(random, largeValues, 30), small)
