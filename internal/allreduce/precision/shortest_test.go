@@ -12,7 +12,7 @@ import (
 const bytesOfAMbit = 125e3
 
 func problemOf(noise float64, uplinks ...float64) Problem {
-	p := Problem{Vector: vector.Layout{Values: 162e6, ChunkValues: vector.ChunkValues}.Quantized(1), Noise: noise}
+	p := Problem{Vector: vector.Layout{Values: 162e6, ChunkValues: vector.ChunkValues}.Quantized(quantize.OneBit), Noise: noise}
 	for _, up := range uplinks {
 		p.Parties = append(p.Parties, Party{Up: up * bytesOfAMbit, Down: max(up, 200) * bytesOfAMbit, Pull: math.Sqrt(up), Sends: true, Receives: true, Owns: true})
 	}

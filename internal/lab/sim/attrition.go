@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -102,7 +103,7 @@ func (w *world) connect(m *machine) {
 	}
 	slowest := float64(w.layout.Bytes()) / w.attrition.floor.Seconds()
 	if w.hasTarget {
-		slowest = float64(w.layout.In(1).Bytes()+int64(headBytes*w.layout.Chunks())) / slowestTakes / w.attrition.floor.Seconds()
+		slowest = float64(w.layout.In(allreduce.LeastPartBits).Bytes()+int64(headBytes*w.layout.Chunks())) / slowestTakes / w.attrition.floor.Seconds()
 	}
 	m.up.rate, m.down.rate = m.kind.up*slowest, m.kind.down*slowest
 }

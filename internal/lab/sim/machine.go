@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -52,8 +53,8 @@ func (w *world) newMachine() *machine {
 	m.delay = pick[time.Duration](w.dice, 1, 5, 5, 20, 70) * time.Millisecond
 	// As on real links, a chunk takes from under 1 ms to 12 ms.
 	slowest := max(40e3, 80*float64(vector.ValueBytes*w.layout.ChunkValues))
-	if w.hasTarget { // and as long for its signs alone
-		slowest = max(20e3, 80*float64(w.layout.In(1).Size(0)))
+	if w.hasTarget { // and as long at 1 bit a value
+		slowest = max(20e3, 80*float64(w.layout.In(allreduce.LeastPartBits).Size(0)))
 	}
 	m.up.rate = slowest * pick(w.dice, 1.0, 2, 5, 20)
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
