@@ -63,9 +63,7 @@ func (r *Rig) undo(strike cast.Strike) error {
 			err = errors.Join(err, r.restart(p, strike.Fault.Disk))
 		}
 	case scenario.Yield:
-		for _, p := range r.processesOf(strike.Hit) {
-			err = errors.Join(err, r.giveAgain(p))
-		}
+		return r.giveAgain(r.processesOf(strike.Hit))
 	case scenario.Pause:
 		for _, p := range r.processesOf(strike.Hit) {
 			if !r.inForce().Paused(p.host) {

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
@@ -59,7 +60,12 @@ func (r *Rig) askBack(p *process) {
 	time.AfterFunc(yieldPatience, p.trainee.cancel)
 }
 
-func (r *Rig) giveAgain(p *process) error {
-	r.kill(p)
-	return r.restart(p, scenario.DiskKeep)
+func (r *Rig) giveAgain(processes []*process) (err error) {
+	for _, p := range processes { // all first, as an exit after the fault's end would pass for a crash
+		r.kill(p)
+	}
+	for _, p := range processes {
+		err = errors.Join(err, r.restart(p, scenario.DiskKeep))
+	}
+	return err
 }
