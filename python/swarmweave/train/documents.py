@@ -134,7 +134,7 @@ class Reader:
         place = columns.index(self.column)
         try:  # strictly, as a stray quote would otherwise swallow the rows after it
             for number, row in enumerate(csv.reader(lines, delimiter=delimiter, strict=True), 2):
-                if any(row):
+                if any(map(str.strip, row)):
                     is_whole = len(row) == len(columns)
                     yield number, row[place] if is_whole else _Flaw(f"has {len(row)} cells, not {len(columns)}")
         except csv.Error as error:
