@@ -27,6 +27,7 @@ type initCommand struct {
 	Trial        bool           `xor:"terms" help:"Let a step, a receipt or an export rest on one machine. This is the default at a loopback address."`
 	Production   bool           `xor:"terms" help:"A step needs two disks, an export two computations, and you must give --coordinators. This is the default at any other address."`
 	Name         string         `default:"swarmweave" help:"The run's name."`
+	Unit         string         `default:"" enum:",tokens,samples" help:"What the trainers' weights count, for status and the page: tokens or samples."`
 	Stages       uint32         `default:"1" help:"The number of pipeline stages."`
 	GroupMin     uint32         `default:"16" help:"The fewest peers for which a stage forms another group."`
 	GroupMax     uint32         `default:"64" help:"The most peers in a group."`
@@ -77,7 +78,7 @@ func (c *initCommand) Run() error {
 	}
 	deadline := cmp.Or(c.Deadline, new(max(2*time.Minute, 2*c.Target)))
 	settings := &pb.Settings{
-		Name: c.Name, Terms: terms, Coordinators: max(1, c.Coordinators), Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
+		Name: c.Name, Unit: c.Unit, Terms: terms, Coordinators: max(1, c.Coordinators), Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), Noise: c.Noise, EqualSlices: c.Slices == "equal",
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{

@@ -131,5 +131,5 @@ func (c *Coordinator) plans(ctx context.Context) ([]trainer.Plan, error) {
 
 func (c *Coordinator) contributions(ctx context.Context) ([]observe.Contribution, error) {
 	lines, err := c.ledger.Contributions(ctx)
-	return observe.ContributionsIn(lines), err
+	return observe.ContributionsIn(c.ledger.Settings(), lines), err
 }

@@ -24,7 +24,11 @@ func (r *Record) halt(now time.Time, hindmostStep uint64) *Health {
 	case r.lastPlan.Controls.State == pb.Controls_STATE_PAUSED:
 		return &Health{Paused, []string{fmt.Sprintf("Trainers wait before step %d until `swarmweave resume`.", hindmostStep)}}
 	}
-	return &Health{Stopped, []string{fmt.Sprintf("The organiser ended the run after step %d.", hindmostStep-1)}}
+	return stoppedBefore(hindmostStep)
+}
+
+func stoppedBefore(step uint64) *Health {
+	return &Health{Stopped, []string{fmt.Sprintf("The organiser ended the run after step %d.", max(1, step)-1)}}
 }
 
 // haltForEdition is a stall once somebody is in the way of its checkpoint, or that has taken long.

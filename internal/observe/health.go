@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ const (
 	Idle     = "idle"     // nothing is wrong, but nobody trains
 	Paused   = "paused"   // by the organiser
 	Stopped  = "stopped"  // likewise
+	Finished = "finished" // the trainers have ended of their own accord, and left
 	Strained = "strained" // steps commit, but something needs a look
 	Stalled  = "stalled"  // steps do not commit
 )
@@ -54,7 +56,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		archives = []string{o.Archive.Warning}
 	}
 	accusations, remarks := r.accusations(o.Suspects)
-	if halt := r.halt(now, o.Step); halt != nil {
+	if halt := cmp.Or(r.halt(now, o.Step), r.finish(o)); halt != nil {
 		halt.Concerns = slices.Concat(r.objections(), r.harms(), halt.Concerns, accusations, r.losses(), r.checkpointStrains(), r.archiveStrains(), archives)
 		return *halt
 	}
@@ -70,6 +72,19 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		health.Verdict = Strained
 	}
 	return health
+}
+
+// finish is the health of a run that nobody trains any more as it is done, or nil.
+func (r *Record) finish(o Overview) *Health {
+	switch {
+	case slices.ContainsFunc(o.Stages, func(stage Stage) bool { return stage.Members > 0 }):
+		return nil
+	case r.glance.GetStopped():
+		return stoppedBefore(o.Step)
+	case !r.isFinished || len(r.losses()) > 0:
+		return nil
+	}
+	return &Health{Finished, []string{fmt.Sprintf("The trainers ended their scripts after step %d. If that is the run's end, say so with `swarmweave stop`.", o.Step-1)}}
 }
 
 func stallsOf(o Overview) (stalls []string) {

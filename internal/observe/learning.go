@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,6 +13,8 @@ const mostLosses, mostSpeeds = 500, 200
 
 // Learning is how the training itself goes. Its samples are the weights of the first stage's hand-ins.
 type Learning struct {
+	// Unit is the word for them.
+	Unit string `json:"unit"`
 	// Samples are those of the rounds that the record has seen.
 	Samples     float64 `json:"samples"`
 	SamplesPerS float64 `json:"samples_per_s"`
@@ -24,6 +27,8 @@ type Learning struct {
 	// GoodStep is the last before the loss jumped, while it has not come down again.
 	GoodStep uint64 `json:"good_step,omitempty"`
 }
+
+func unitOf(settings *pb.Settings) string { return cmp.Or(settings.GetUnit(), "tokens or samples") }
 
 // A Loss is the weighted mean of a step's.
 type Loss struct {
@@ -78,7 +83,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 }
 
 func (r *Record) learning(verdict string) Learning {
-	learning := Learning{Samples: r.samples, Losses: slices.Clone(r.lossCurve), HeldOut: r.heldOut(), Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep()}
+	learning := Learning{Unit: unitOf(r.settings), Samples: r.samples, Losses: slices.Clone(r.lossCurve), HeldOut: r.heldOut(), Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep()}
 	if verdict == Healthy || verdict == Strained {
 		learning.SamplesPerS = r.samplesPerS()
 	}
@@ -116,18 +121,20 @@ type Contribution struct {
 	// Samples is the sum of its weights, and Share that as a part of everybody's.
 	Samples float64 `json:"samples"`
 	Share   float64 `json:"share"`
+	// Unit is the word for its samples.
+	Unit string `json:"unit"`
 	// Aggregated is how many whole vectors its slices add up to.
 	Aggregated float64 `json:"aggregated"`
 }
 
 // ContributionsIn puts the ledger's sums into the words of the page.
-func ContributionsIn(lines []*pb.Account_Line) []Contribution {
+func ContributionsIn(settings *pb.Settings, lines []*pb.Account_Line) []Contribution {
 	contributions, total := []Contribution{}, 0.0
 	for _, line := range lines {
 		total += line.Weight
 	}
 	for _, line := range credit.ByPerson(lines) {
-		c := Contribution{Who: whoIs(line.Id, line.Name), Machines: line.Machines, Steps: line.Steps, Samples: line.Weight, Aggregated: rounded(line.Aggregated)}
+		c := Contribution{Who: whoIs(line.Id, line.Name), Machines: line.Machines, Steps: line.Steps, Samples: line.Weight, Unit: unitOf(settings), Aggregated: rounded(line.Aggregated)}
 		if total > 0 {
 			c.Share = line.Weight / total
 		}
@@ -138,7 +145,7 @@ func ContributionsIn(lines []*pb.Account_Line) []Contribution {
 
 // Credited takes the ledger's latest sums.
 func (r *Record) Credited(lines []*pb.Account_Line) {
-	r.contributions = ContributionsIn(lines)
+	r.contributions = ContributionsIn(r.settings, lines)
 	for _, line := range lines {
 		if p := r.peers[line.Id]; p != nil {
 			p.Person = Printable(line.GetPerson())

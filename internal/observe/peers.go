@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ import (
 const (
 	Member    = "member"
 	Out       = "out"     // it has a seat, but is not in the open round
-	Resting   = "resting" // steps are faster without it
+	Resting   = "resting" // steps are faster without it, or it cannot hold a stage
 	Waiting   = "waiting" // for a seat
 	Silent    = "silent"
 	Suspended = "suspended"
@@ -132,6 +133,8 @@ func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
 	case seat.Silent:
 		p.State, p.Remark = Silent, Printable(seat.Drop.GetDetail())
 		return
+	case seat.NeededMemoryBytes > 0:
+		p.State, p.Remark = Resting, fmt.Sprintf("it gets no microbatches, as it lacks the %s MB of memory that a stage needs", Figure(float64(seat.NeededMemoryBytes)/1e6))
 	case seat.Idled:
 		p.State, p.Remark = Resting, "steps are faster without its link"
 	case seat.Drop != nil:

@@ -29,6 +29,8 @@ type Record struct {
 	seenAt   time.Time
 	activeAt time.Time // when a round or a microbatch was last under way
 	haltedAt time.Time // when an edition was last called for
+	// isFinished outlasts the conductor that saw the trainers end.
+	isFinished bool
 
 	rounds    []*Round    // in the order in which their receipts came
 	latest    []*Round    // by stage; nil until it has one
@@ -111,6 +113,7 @@ func (r *Record) See(now time.Time, glance *pb.Glance) {
 		return
 	}
 	isFirst := r.glance == nil
+	r.isFinished = glance.Finished || r.isFinished && glance.Stages[0].Step == r.glance.Stages[0].Step
 	r.glance, r.seenAt = glance, now
 	for index, stage := range glance.Stages {
 		if isFirst {

@@ -87,6 +87,22 @@ func TestWhatSetsThePace(t *testing.T) {
 	}
 }
 
+func finish(r *staged.Run) {
+	r.Glance.Finished, r.Glance.Stages[0].Seats, r.Glance.Stages[1].Seats = true, nil, nil
+	r.Show()
+}
+
+func TestAPeerWithTooLittleMemoryIsNotAtWork(t *testing.T) {
+	r := staged.New(2, 20)
+	r.Glance.Stages[0].Seats[0].NeededMemoryBytes = 650e6
+	step(r, 44)
+	r.WithRecord(func(record *observe.Record) {
+		if p := record.Standings()[0]; p.State != observe.Resting || !strings.Contains(p.Remark, "lacks the 650 MB") {
+			t.Errorf("it is shown as %+v", p)
+		}
+	})
+}
+
 func TestVerdicts(t *testing.T) {
 	for _, c := range []struct {
 		verdict, words string
@@ -112,6 +128,10 @@ func TestVerdicts(t *testing.T) {
 		{observe.Stalled, "aborted step 2: no disks", func(r *staged.Run) { r.Decide("no disks") }},
 		{observe.Stalled, "over twice its deadline", func(r *staged.Run) { r.Work(241) }},
 		{observe.Stalled, "Stage 1 has no peer", func(r *staged.Run) { r.Glance.Stages[1].Seats = nil; r.Show() }},
+		{observe.Healthy, "", func(r *staged.Run) { r.Glance.Finished = true; r.Show() }}, // others may go on
+		{observe.Finished, "ended their scripts after step 1", func(r *staged.Run) { finish(r) }},
+		{observe.Finished, "", func(r *staged.Run) { finish(r); r.Glance.Finished = false; r.Show() }}, // a new leader
+		{observe.Stalled, "has no peer", func(r *staged.Run) { finish(r); r.Glance.Finished = false; r.Glance.Stages[0].Step++; r.Show() }},
 		{observe.Stalled, "No conductor", func(r *staged.Run) { r.Now = r.Now.Add(10 * time.Second) }},
 		{observe.Idle, "for 60 min", func(r *staged.Run) { r.Now = r.Now.Add(time.Hour); r.Show() }},
 		{observe.Idle, "Stage 0 waits for 20 peers, such as", func(r *staged.Run) { r.Now = r.Now.Add(time.Hour); r.Show() }},

@@ -230,8 +230,10 @@ type Settings struct {
 	// How long a round should take. Each member's precision then follows from its link. With 0, nothing is lost.
 	TargetMs uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
 	// In place of a target: rounds are as short as they can be with this much squared error, over the average's squared norm.
-	Noise         float64 `protobuf:"fixed64,430,opt,name=noise,proto3" json:"noise,omitempty"`
-	Terms         Terms   `protobuf:"varint,540,opt,name=terms,proto3,enum=swarmweave.v1.Terms" json:"terms,omitempty"`
+	Noise float64 `protobuf:"fixed64,430,opt,name=noise,proto3" json:"noise,omitempty"`
+	Terms Terms   `protobuf:"varint,540,opt,name=terms,proto3,enum=swarmweave.v1.Terms" json:"terms,omitempty"`
+	// What the trainers' weights count, if the organiser has said: "tokens" or "samples". It is only shown.
+	Unit          string `protobuf:"bytes,591,opt,name=unit,proto3" json:"unit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *Settings) GetTerms() Terms {
 		return x.Terms
 	}
 	return Terms_TERMS_EARLIER
+}
+
+func (x *Settings) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
 }
 
 // A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which a member
@@ -2716,7 +2725,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\x8e\x04\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xa3\x04\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -2733,7 +2742,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x1b\n" +
 	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\x12\x15\n" +
 	"\x05noise\x18\xae\x03 \x01(\x01R\x05noise\x12+\n" +
-	"\x05terms\x18\x9c\x04 \x01(\x0e2\x14.swarmweave.v1.TermsR\x05terms\"8\n" +
+	"\x05terms\x18\x9c\x04 \x01(\x0e2\x14.swarmweave.v1.TermsR\x05terms\x12\x13\n" +
+	"\x04unit\x18\xcf\x04 \x01(\tR\x04unit\"8\n" +
 	"\x05Range\x12\x1b\n" +
 	"\tfrom_turn\x18\x01 \x01(\rR\bfromTurn\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +

@@ -86,7 +86,11 @@ type Glance struct {
 	// How many seats are out of the averages because they are there only to aggregate.
 	WithoutTrainers uint32 `protobuf:"varint,231,opt,name=without_trainers,json=withoutTrainers,proto3" json:"without_trainers,omitempty"`
 	// The coordinators that have been heard of lately, the conductor's first.
-	Coordinators  []string `protobuf:"bytes,8,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Coordinators []string `protobuf:"bytes,8,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// Most members of the last committed step have said that it was their last.
+	Finished bool `protobuf:"varint,9,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The organiser has said so. Without peers, no plan comes to say it.
+	Stopped       bool `protobuf:"varint,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +202,20 @@ func (x *Glance) GetCoordinators() []string {
 	return nil
 }
 
+func (x *Glance) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *Glance) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
 // What a link has to move in the open attempt, and how fast it is believed to be.
 type Glance_Link struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -307,9 +325,11 @@ type Glance_Seat struct {
 	Bits  float32 `protobuf:"fixed32,30,opt,name=bits,proto3" json:"bits,omitempty"`
 	Noise float32 `protobuf:"fixed32,31,opt,name=noise,proto3" json:"noise,omitempty"`
 	// The size of its vector on the wire, at those bits.
-	VectorBytes   uint64 `protobuf:"varint,32,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VectorBytes uint64 `protobuf:"varint,32,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
+	// What its stage needs, if it gets no microbatches for want of that.
+	NeededMemoryBytes uint64 `protobuf:"varint,33,opt,name=needed_memory_bytes,json=neededMemoryBytes,proto3" json:"needed_memory_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Glance_Seat) Reset() {
@@ -492,6 +512,13 @@ func (x *Glance_Seat) GetNoise() float32 {
 func (x *Glance_Seat) GetVectorBytes() uint64 {
 	if x != nil {
 		return x.VectorBytes
+	}
+	return 0
+}
+
+func (x *Glance_Seat) GetNeededMemoryBytes() uint64 {
+	if x != nil {
+		return x.NeededMemoryBytes
 	}
 	return 0
 }
@@ -852,7 +879,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xf0\x10\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd6\x11\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -865,14 +892,17 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveGlanceR\aarchive\x122\n" +
 	"\x05relay\x18\xe6\x01 \x01(\v2\x1b.swarmweave.v1.Glance.RelayR\x05relay\x12*\n" +
 	"\x10without_trainers\x18\xe7\x01 \x01(\rR\x0fwithoutTrainers\x12\"\n" +
-	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x1a\x82\x01\n" +
+	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x12\x1a\n" +
+	"\bfinished\x18\t \x01(\bR\bfinished\x12\x18\n" +
+	"\astopped\x18\n" +
+	" \x01(\bR\astopped\x1a\x82\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x04R\x04rate\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1d\n" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xb6\x05\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xe6\x05\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -900,7 +930,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\aversion\x18\xce\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04bits\x18\x1e \x01(\x02R\x04bits\x12\x14\n" +
 	"\x05noise\x18\x1f \x01(\x02R\x05noise\x12!\n" +
-	"\fvector_bytes\x18  \x01(\x04R\vvectorBytesB\x0f\n" +
+	"\fvector_bytes\x18  \x01(\x04R\vvectorBytes\x12.\n" +
+	"\x13needed_memory_bytes\x18! \x01(\x04R\x11neededMemoryBytesB\x0f\n" +
 	"\r_handed_in_ms\x1a\x8b\x01\n" +
 	"\tPrecision\x12\x1f\n" +
 	"\vresult_bits\x18\x01 \x01(\rR\n" +

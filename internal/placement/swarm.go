@@ -208,15 +208,15 @@ func (p Plan) Moved(previous Plan) []uint64 {
 // Serves reports whether the peer can hold a stage and compute for it. One that cannot is still put in a
 // group, where it may aggregate, but it gets no microbatches.
 func (p Peer) Serves(work Work) bool {
-	return p.Contributes && (p.MemoryBytes == 0 || p.MemoryBytes >= work.stageBytes())
+	return p.Contributes && (p.MemoryBytes == 0 || p.MemoryBytes >= work.StageBytes())
 }
 
 func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
 
 func (w Work) isLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
 
-// stageBytes is the least memory that serving a stage takes. With overlap, each open step has a copy of the weights.
-func (w Work) stageBytes() float64 { return w.StateBytes + w.VectorBytes*float64(1+2*count(w.Overlap)) }
+// StageBytes is the least memory that serving a stage takes. With overlap, each open step has a copy of the weights.
+func (w Work) StageBytes() float64 { return w.StateBytes + w.VectorBytes*float64(1+2*count(w.Overlap)) }
 
 func (w Work) validate() error {
 	switch {
@@ -258,7 +258,7 @@ func Feasible(swarm Swarm, work Work) error {
 			"add peers with a weight above 0, or use fewer stages", work.Stages, trainers)
 	case servers < work.Stages:
 		return fmt.Errorf("each of %d stages needs a contributor with %.0f MB of memory, and the swarm has %d: "+
-			"add larger peers, or make the stages smaller", work.Stages, work.stageBytes()/1e6, servers)
+			"add larger peers, or make the stages smaller", work.Stages, work.StageBytes()/1e6, servers)
 	case owners == 0:
 		return errors.New("no peer can aggregate: add a reachable one that does not declare zero throughput")
 	}

@@ -173,3 +173,19 @@ def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
     assert "gave up step 3" in said
     assert "has reached" not in said
     assert exported == archived
+
+
+def test_a_run_whose_scripts_have_ended_is_finished(tmp_path):
+    with swarmweave.LocalSwarm(unit="tokens") as swarm, contextlib.ExitStack() as cleanup:
+        trainers = []
+        for name in ("ada", "ben", "cai"):
+            (tmp_path / name).mkdir()
+            flags = {"INVITE": swarm.invite, "NAME": name, "PORT": "0", "ASK_ROUTER": "false", "UP_LIMIT_MBIT": "20"}
+            env = os.environ | {f"SWARMWEAVE_{flag}": value for flag, value in flags.items()}
+            trainers.append(subprocess.Popen([sys.executable, "-c", TRAINER], cwd=tmp_path / name, env=env))
+            cleanup.callback(trainers[-1].kill)
+        assert [trainer.wait() for trainer in trainers] == [0] * 3
+        swarm._find(lambda run: run["health"]["verdict"] == "finished", "the end", OVERVIEW)
+        assert "STEPS  TOKENS  OF ALL" in swarm.control("contributions")
+        swarm.control("stop")
+        swarm._find(lambda run: run["health"]["verdict"] == "stopped", "the stop", OVERVIEW)

@@ -17,9 +17,13 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.glanceAtStates(now),
 	}
 	glance.Relay = c.glanceAtRelay(now)
+	members := 0
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))
+		members += len(s.last.GetMembers())
 	}
+	glance.Stopped = c.controls.GetState() == pb.Controls_STATE_STOPPED
+	glance.Finished = members > 0 && 2*c.ending.Finishers() > members
 	for _, v := range c.volunteers {
 		if v.seat != nil && v.onlyAggregates() && v.silence(now) == nil {
 			glance.WithoutTrainers++
@@ -43,8 +47,8 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 func (c *commons) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	up, down := c.estimator.Up(v.id), c.estimator.Down(v.id)
 	seat := &pb.Glance_Seat{
-		Version: v.hello.GetVersion(),
-		Id:      v.id, Name: v.name, Up: glanceAt(up, "uplink"), Down: glanceAt(down, "downlink"), Measured: v.measured || up.Limited || down.Limited,
+		Version: v.hello.GetVersion(), NeededMemoryBytes: c.neededMemoryBytes(v),
+		Id: v.id, Name: v.name, Up: glanceAt(up, "uplink"), Down: glanceAt(down, "downlink"), Measured: v.measured || up.Limited || down.Limited,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.ReportedAt) > commit.SilentAfter,
 	}
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {

@@ -185,6 +185,14 @@ func (c *commons) hasMemory(v *volunteer) bool {
 	return placement.Peer{Contributes: true, MemoryBytes: float64(v.hello.GetStageMemoryBytes())}.Serves(c.work())
 }
 
+// neededMemoryBytes is 0 unless the volunteer lacks it for microbatches.
+func (c *commons) neededMemoryBytes(v *volunteer) uint64 {
+	if !c.isPipelined() || c.hasMemory(v) {
+		return 0
+	}
+	return uint64(c.work().StageBytes())
+}
+
 // coursesOf returns a volunteer's for the open step and for the next. Either may be nil.
 func (c *commons) coursesOf(v *volunteer) (open, next *pb.Course) {
 	var courses [2]*pb.Course
@@ -197,6 +205,7 @@ func (c *commons) coursesOf(v *volunteer) (open, next *pb.Course) {
 			course.Cleared, course.Sketched = p.crews[s.index].Stints[v.id].Cleared(), s.last.GetSketched()
 			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
 			course.Shunned = append(guard.Shunned(v.id, guard.Of(s.last)), guard.Shunned(v.id, guard.Of(s.receivers(false).last))...)
+			course.NeededMemoryBytes = c.neededMemoryBytes(v)
 			courses[i] = course
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// An Ending is what has been seen of a pipeline's end since its last committed step.
+// An Ending is what has been seen of a run's end since its last committed step.
 //
 // Nobody announces that end. Most trainers calling one step their last may only be a site's closing time. So resting peers
 // are woken in their place, and the run is over once one of those ends there too, or finds no state.
@@ -25,6 +25,9 @@ type Trainer struct {
 
 // IsOver reports whether the run is.
 func (e *Ending) IsOver() bool { return e.isOver }
+
+// Finishers counts the trainers that have called the last committed step their last, though they may have left.
+func (e *Ending) Finishers() int { return e.finishers }
 
 // Watch takes the number of stages, one's last receipt, and all the trainers.
 func (e *Ending) Watch(stages int, last *pb.Receipt, trainers []Trainer) {

@@ -41,8 +41,9 @@ func compareBatches(step Step) (why string, inquire crew.Inquiry) {
 		if batch.Overlapping != nil {
 			return fmt.Sprintf("stage %d has counted a microbatch twice", position%len(step.Stages)), batch.WhoOverlaps
 		}
-		if own := batch.CountWithout(); own != count || batch.CountWithout(batches[0].Set) > 0 {
-			return fmt.Sprintf("the stages have counted different microbatches, %d and %d of %d", count, own, first.Microbatches), crew.WhoSplit
+		if lacked, extra := batches[0].CountWithout(batch.Set), batch.CountWithout(batches[0].Set); lacked+extra > 0 {
+			return fmt.Sprintf("the stages have counted different microbatches: stage %d lacks %d of stage 0's %d, and has %d others",
+				position%len(step.Stages), lacked, count, extra), crew.WhoSplit
 		}
 	}
 	if 2*count < int(first.Microbatches) {

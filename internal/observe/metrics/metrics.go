@@ -62,7 +62,7 @@ func (fill scrape) handler() http.Handler {
 func OfRun(look func() observe.Overview) http.Handler {
 	return scrape(func(s sheet) {
 		o := look()
-		for _, verdict := range []string{observe.Healthy, observe.Idle, observe.Paused, observe.Stopped, observe.Strained, observe.Stalled} {
+		for _, verdict := range []string{observe.Healthy, observe.Idle, observe.Paused, observe.Stopped, observe.Finished, observe.Strained, observe.Stalled} {
 			s.flag("health", "1 for the verdict on the run.", o.Health.Verdict == verdict, "verdict", verdict)
 		}
 		s.gauge("plan", "The newest plan's version.", float64(o.Plan))

@@ -24,7 +24,7 @@ func TestNamesStayTextOnTheLeaderboard(t *testing.T) {
 		lines = append(lines, &pb.Account_Line{Id: id, Person: &name, Weight: weight / 2}, &pb.Account_Line{Id: id + 1, Person: &name, Weight: weight / 2},
 			&pb.Account_Line{Id: id + 2, Name: name, Weight: weight - 1})
 	}
-	testkit.Check(t, page.Leaderboard(file, observe.ContributionsIn(lines)))
+	testkit.Check(t, page.Leaderboard(file, observe.ContributionsIn(nil, lines)))
 	testkit.Check(t, file.Close())
 
 	b.do(chromedp.Navigate("file://" + file.Name()))

@@ -42,7 +42,7 @@ func Run(to io.Writer, o observe.Overview) error {
 		fmt.Fprintf(to, "The loss was %.4g in step %d.\n", losses[len(losses)-1].Loss, losses[len(losses)-1].Step)
 	}
 	if l := o.Learning; l.SamplesPerS > 0 {
-		fmt.Fprintf(to, "It trains on %s samples a second.\n", observe.Figure(l.SamplesPerS))
+		fmt.Fprintf(to, "It trains on %s %s a second.\n", observe.Figure(l.SamplesPerS), l.Unit)
 	}
 	if p := o.Pacing; p != nil {
 		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)
@@ -133,7 +133,11 @@ func Peers(to io.Writer, peers []observe.Standing) error {
 
 // Contributions writes a line on each volunteer.
 func Contributions(to io.Writer, contributions []observe.Contribution) error {
-	t := newTable(to, "NAME", "ID", "STEPS", "SAMPLES", "OF ALL", "VECTORS AGGREGATED")
+	unit := "weight"
+	if len(contributions) > 0 {
+		unit = contributions[0].Unit
+	}
+	t := newTable(to, "NAME", "ID", "STEPS", strings.ToUpper(unit), "OF ALL", "VECTORS AGGREGATED")
 	for _, c := range contributions {
 		if c.Machines > 0 {
 			c.ID = fmt.Sprintf("(machines: %d)", c.Machines)
@@ -202,7 +206,7 @@ func Volunteer(to io.Writer, s trainer.Status) error {
 	if s.Joined {
 		t.row("Stage", fmt.Sprintf("%d, which has %d peers to train it under plan %d", s.Stage, s.StagePeers, s.Plan))
 		t.row("Step", s.Step)
-		t.row("Given", fmt.Sprintf("%d steps and %.0f samples since it started", s.CountedSteps, s.CountedWeight))
+		t.row("Given", fmt.Sprintf("%d steps and %.0f tokens or samples since it started", s.CountedSteps, s.CountedWeight))
 		t.row("Share", percent(s.Share))
 		t.row("Link", fmt.Sprintf("%s Mbit/s up, %s down", observe.Figure(s.UpMbit), observe.Figure(s.DownMbit)))
 	}

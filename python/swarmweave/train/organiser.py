@@ -41,7 +41,7 @@ def create(job: Job, file: Path, flags: Sequence[str]) -> int:
             own += [f"--{name}={value}" for name, value in _pipeline_flags(job).items()]
         if pins := _pins(job):
             settings.pin(file, pins)
-        return subprocess.run([daemon.binary(), "init", *own, *flags]).returncode
+        return subprocess.run([daemon.binary(), "init", "--unit=tokens", *own, *flags]).returncode
 
 
 def _given_weights(flags: Sequence[str]) -> str:

@@ -1,6 +1,6 @@
 // The first view: is the run healthy, and who or what sets its pace?
 
-const verdicts = {healthy: "Healthy", idle: "Idle", paused: "Paused", stopped: "Ended", strained: "Needs a look", stalled: "Stalled"};
+const verdicts = {healthy: "Healthy", idle: "Idle", paused: "Paused", stopped: "Ended", finished: "Finished", strained: "Needs a look", stalled: "Stalled"};
 
 function overviewView(run) {
   return [
