@@ -122,6 +122,9 @@ func (e *Exporter) publish(ctx context.Context, due entry) error {
 	if err := e.Publish(ctx, filepath.Join(e.To, due.Folder)); err != nil {
 		return fmt.Errorf("cannot publish step %d: %w", due.Step, err)
 	}
+	if due.hasChanged(os.DirFS(filepath.Join(e.To, due.Folder))) { // the command may have read the damage
+		return e.noteDamage(due)
+	}
 	e.Log.Info("published the model", "step", due.Step)
 	return e.note(due, func(own *entry) { own.Published = true })
 }

@@ -3,6 +3,7 @@ package exporter
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -42,11 +43,25 @@ func (e entry) isIntact(folder fs.FS) bool {
 	return len(e.Digests) > 0
 }
 
+// hasChanged lets a command that has published the files move or delete them.
+func (e entry) hasChanged(folder fs.FS) bool {
+	for path, want := range e.Digests {
+		if got, err := digestOf(folder, path); got != want && !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return false
+}
+
 // check comes before each command, as an export may have waited for days. One that fails it is written again.
 func (e *Exporter) check(due entry) error {
 	if !due.Damaged && due.isIntact(os.DirFS(filepath.Join(e.To, due.Folder))) {
 		return nil
 	}
+	return e.noteDamage(due)
+}
+
+func (e *Exporter) noteDamage(due entry) error {
 	if err := e.note(due, func(own *entry) { own.Damaged, own.Loss = true, nil }); err != nil {
 		return err
 	}

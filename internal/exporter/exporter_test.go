@@ -249,6 +249,28 @@ func TestAnExportThatIsDamagedWhileItWaitsIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestAnExportThatIsDamagedDuringItsUploadIsPublishedAgain(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(16)
+	var uploads []string
+	a.Publish = func(_ context.Context, export string) error {
+		path := filepath.Join(export, archivestore.ModelFile)
+		if len(uploads) == 0 {
+			testkit.Check(t, os.WriteFile(path, []byte("rot"), 0o600))
+		}
+		uploads = append(uploads, string(testkit.Must(os.ReadFile(path))))
+		if len(uploads) > 1 {
+			return os.Remove(path) // as a command does that moves it away
+		}
+		return nil
+	}
+	a.after(0, 16, "kept [16] plotted [] published [] the export of step 16 i")
+	a.after(1, 16, "kept [16] plotted [16] published []")
+	if a.after(1, 16, "kept [16] plotted [16] published []"); len(uploads) != 2 || uploads[1] == "rot" {
+		t.Errorf("the uploads are %q", uploads)
+	}
+}
+
 func TestARewindThatLeavesNoModelEndsThePublishing(t *testing.T) {
 	a := newArchive(t)
 	a.checkpoint(32)
