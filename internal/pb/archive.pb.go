@@ -278,7 +278,7 @@ type ArchiveAdvice struct {
 	BackedUpBefore *Span `protobuf:"bytes,720,opt,name=backed_up_before,json=backedUpBefore,proto3" json:"backed_up_before,omitempty"`
 	// The last step that a release without checkpoints has decided. A backup of its time goes on only from that release's states.
 	InheritedStep uint64 `protobuf:"varint,721,opt,name=inherited_step,json=inheritedStep,proto3" json:"inherited_step,omitempty"`
-	// As in the controls.
+	// As in the controls, and the steps of the best checkpoints. The archive keeps the last model up to each.
 	Boundaries []uint64 `protobuf:"varint,590,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// The result of the step after the goal, and who holds it. Its commit waits for an archive. It has no history yet.
 	Deposit *Source `protobuf:"bytes,141,opt,name=deposit,proto3" json:"deposit,omitempty"`

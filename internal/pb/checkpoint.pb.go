@@ -102,7 +102,10 @@ type Checkpoint struct {
 	Files []*Checkpoint_File `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// Anybody may load it, and it permits deletions. One that rests on a single machine is not settled at first:
 	// it serves exports and that machine, and gives way to a better one of its step.
-	Settled       bool `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	// How training stood in its step: the members' mean loss, and the norm of its receipts' scale. 0 says that none is known.
+	Loss          float64 `protobuf:"fixed64,550,opt,name=loss,proto3" json:"loss,omitempty"`
+	Norm          float64 `protobuf:"fixed64,551,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +159,20 @@ func (x *Checkpoint) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *Checkpoint) GetLoss() float64 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetNorm() float64 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
 }
 
 type CheckpointsRequest struct {
@@ -503,12 +520,14 @@ var File_swarmweave_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xcd\x05\n" +
+	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xf7\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x124\n" +
 	"\x05files\x18\x02 \x03(\v2\x1e.swarmweave.v1.Checkpoint.FileR\x05files\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\bR\asettled\x1a.\n" +
+	"\asettled\x18\x04 \x01(\bR\asettled\x12\x13\n" +
+	"\x04loss\x18\xa6\x04 \x01(\x01R\x04loss\x12\x13\n" +
+	"\x04norm\x18\xa7\x04 \x01(\x01R\x04norm\x1a.\n" +
 	"\bComputer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x1a\xfb\x02\n" +

@@ -1432,7 +1432,7 @@ type Advice struct {
 	NeededBytes uint64 `protobuf:"varint,702,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	// The steps between the two ends of each were given up, in the other stages.
 	GivenUp []*Span `protobuf:"bytes,703,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// Checkpoints before the floor on which the last editions began, and that no archive has. They are kept, without results.
+	// Checkpoints before the floor that no archive has: the best, and those on which the last editions began. They are kept, without results.
 	Boundaries    []*Named `protobuf:"bytes,704,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

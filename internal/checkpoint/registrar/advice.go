@@ -36,7 +36,11 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, index int) *pb.Advi
 	if s.hasRoomToHoldBack(standing) {
 		advice.HeldBack = s.heldBack
 	}
-	for _, l := range s.boundaries {
+	older := s.boundaries
+	if s.hasRoomForBest(standing) {
+		older = slices.Concat(s.bestListed, older)
+	}
+	for _, l := range older {
 		advice.Boundaries = append(advice.Boundaries, s.nameFor(id, standing, l))
 	}
 	for _, l := range s.listed {
@@ -135,7 +139,7 @@ func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *
 			advice.Peers = append(advice.Peers, p.Holder)
 		}
 	}
-	for _, step := range s.boundarySteps() { // even if it has their files, which come before the record
+	for _, step := range append(s.boundarySteps(), s.best...) { // even if it has their files, which come before the record
 		if s == s.members[0] {
 			advice.Records = append(advice.Records, s.at(step))
 		}

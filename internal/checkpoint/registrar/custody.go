@@ -23,6 +23,8 @@ type custody struct {
 	audits      map[uint64]audit          // by computing archive
 	lackedBytes uint64                    // see shortfall
 	boundaries  []listing                 // beside those listed
+	best        []uint64                  // steps, in order
+	bestListed  []listing                 // those of them that nothing else keeps
 	archived    map[uint64][]*pb.Snapshot // by archive: what it last said that it has
 	heldBack    *pb.Span                  // or nil
 }

@@ -60,7 +60,7 @@ func (s *stage) heirs() []*Peer {
 }
 
 // isOwed reports whether a leaver has something that is not proved to outlast it, and that somebody could take: the file of the newest
-// checkpoint or of an edition's, the results that are held back for an archive, or the way to its last step.
+// checkpoint, an edition's or one of the best, the results that are held back for an archive, or the way to its last step.
 func (s *stage) isOwed(leaver *Peer) bool {
 	heirs := s.heirs()
 	isOwed := func(heirs []*Peer, step uint64, claim func(*Peer) checkpoint.Proof) bool {
@@ -70,6 +70,12 @@ func (s *stage) isOwed(leaver *Peer) bool {
 	for _, l := range slices.Concat(s.boundaries, s.listed) {
 		file := l.Source.Snapshot
 		if slices.Contains(steps, file.Step) && Holds(leaver.Standing, file) && isOwed(heirs, file.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, file) }) {
+			return true
+		}
+	}
+	for _, l := range s.bestListed {
+		file, able := l.Source.Snapshot, those(heirs, func(p *Peer) bool { return s.hasRoomForBest(p.Standing) })
+		if Holds(leaver.Standing, file) && isOwed(able, file.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, file) }) {
 			return true
 		}
 	}

@@ -58,11 +58,19 @@ func (l *line) lastBefore(step uint64) uint64 {
 func (s *stage) listBoundaries() {
 	const kept = 2
 	steps := s.boundarySteps()
-	s.boundaries = nil
-	for _, step := range steps[max(len(steps), kept)-kept:] {
+	steps = slices.DeleteFunc(steps[max(len(steps), kept)-kept:], func(step uint64) bool { return !s.at(step).Settled })
+	s.boundaries = s.unkept(steps)
+	s.chooseBest()
+	s.bestListed = s.unkept(slices.DeleteFunc(slices.Clone(s.best), func(step uint64) bool { return slices.Contains(steps, step) }))
+}
+
+// unkept lists the checkpoints of some steps that are neither among the last nor in an archive.
+func (s *stage) unkept(steps []uint64) (all []listing) {
+	for _, step := range steps {
 		isListed := slices.ContainsFunc(s.listed, func(l listing) bool { return l.record.GetStep() == step })
-		if record := s.at(step); record.Settled && !isListed && !s.isArchivedWhole(step) {
-			s.boundaries = append(s.boundaries, s.listingOf(record))
+		if !isListed && !s.isArchivedWhole(step) {
+			all = append(all, s.listingOf(s.at(step)))
 		}
 	}
+	return all
 }

@@ -149,6 +149,7 @@ func (l *line) write() {
 			}
 		}
 	}
+	l.noteStanding(record)
 	weakest := gradeOf(Weakest(record))
 	record.Settled = weakest == sound || (weakest == single && !l.view.IsProduction && l.hasLongBeenAlone(record))
 	l.store(record)
@@ -281,7 +282,7 @@ func (l *line) thin() {
 		switch _, isHeld := slices.BinarySearch(held, step); {
 		case l.rollbacks().Undid(step):
 			worth = 0
-		case slices.Contains(boundaries, step):
+		case slices.Contains(boundaries, step), slices.Contains(l.members[0].best, step):
 			worth += 2
 		case isHeld || l.members[0].isArchived(step) || step >= floor && l.records[i].Settled:
 			worth++

@@ -16,7 +16,7 @@ func (c *Conductor) orderArchive(id uint64) {
 	for _, s := range c.stages {
 		advice := c.registrar.AdviseArchive(id, cmp.Or(c.archives.Standing(id, s.index), &pb.Standing{}), s.index)
 		c.pin(s, advice)
-		advice.Boundaries = c.controls.GetBoundaries()
+		advice.Boundaries = slices.Concat(c.controls.GetBoundaries(), c.registrar.Best(s.index))
 		c.registrar.AdviseBackups(id, c.archives.Standing(id, s.index), s.index, advice)
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)

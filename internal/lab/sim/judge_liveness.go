@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -158,7 +160,7 @@ func (j *judge) wantsRoom(stage uint32) *want {
 			switch {
 			case s != nil && s.Stage == stage && !isNamed:
 				unnamed++
-			case isNamed && j.isBoundary(s.Stage, s.Step):
+			case isNamed && (j.isBoundary(s.Stage, s.Step) || j.isAmongBest(s.Stage, s.Step)):
 			case s != nil && s.Stage == stage && s.Step+2*j.w.interval < safeStep, s == nil && f.step+keptAtMost < safeStep:
 				return &want{disksBounded, fmt.Sprintf("%s keeps a file of step %d (a state: %v), though nothing before step %d is needed", p.name, f.step, s != nil, safeStep)}
 			}
@@ -175,4 +177,24 @@ func (j *judge) isBoundary(stage uint32, step uint64) bool {
 	return slices.ContainsFunc(j.w.controls.GetBoundaries(), func(boundary uint64) bool {
 		return step > 0 && step == newestStep(slices.DeleteFunc(j.present(stage), func(n *named) bool { return n.step > boundary }))
 	})
+}
+
+// isAmongBest reports whether under two checkpoints that are left, and of the present edition if the step is, are of steps in which training stood better.
+func (j *judge) isAmongBest(stage uint32, step uint64) bool {
+	standing := func(step uint64) []float64 {
+		loss, norm := 0.0, 0.0
+		for _, other := range j.w.lineOf(stage) {
+			r := j.w.ledger.receipt(int(other), step)
+			loss, norm = cmp.Or(loss, r.Totals().GetLoss()), max(norm, r.Scale.GetNorm())
+		}
+		return []float64{cmp.Or(loss, math.Inf(1)), cmp.Or(norm, math.Inf(1)), -float64(step)}
+	}
+	from, files, better := j.w.controls.GetEdition().GetFirstStep(), j.w.filesAtHand(), map[uint64]bool{}
+	for _, n := range j.present(stage) {
+		isRival := step < from || n.step >= from
+		if step > 0 && isRival && slices.Compare(standing(n.step), standing(step)) < 0 && (piece{n.step, true, n.data}).isAmong(files) {
+			better[n.step] = true
+		}
+	}
+	return step > 0 && len(better) < 2
 }
