@@ -5,13 +5,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/vishvananda/netlink"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 // The folders in testdata remember this address, so their tests have a network of their own, with nothing but loopback.
@@ -44,6 +48,18 @@ func upgrade(t *testing.T, release string) *swarm {
 	return s
 }
 
+func (s *swarm) isOf(release string) bool { return strings.HasSuffix(s.Name(), release) }
+
+// loseArchive deletes its folder. A ledger that counts on it waits until the organiser revokes it.
+func (s *swarm) loseArchive() {
+	folder := filepath.Join(s.dir, "archive")
+	if s.isOf("009f696a") {
+		s.coordinator.awaitLine(s.T, "msg=serving")
+		s.say("revoke", "--dir=run", identity.FormatID(testkit.Must(identity.Load(folder)).ID))
+	}
+	testkit.Check(s, os.RemoveAll(folder))
+}
+
 // wantToGoOn has two learners train from the last step.
 func (s *swarm) wantToGoOn(names ...string) {
 	s.Helper()
@@ -64,16 +80,34 @@ func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
 			s.startArchive("0")
 			s.wantToGoOn("ada", "ben")
 		},
+		// No word pardons anything here, so all that the peers have kept must bear the ledger out.
+		"in_place_and_into_production": func(s *swarm) {
+			testkit.Check(s, os.RemoveAll(filepath.Join(s.dir, "run", ledger.BirthmarkFile)))
+			s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
+			s.startArchive("0")
+			ben := &learner{volunteer: s.startPeer((*exec.Cmd).Start, "ben", 3, "--port=0")} // the roll call seats neither without the other
+			ada := s.enlist("ada", 1)
+			s.await(ben.volunteer, "placed", func(status trainer.Status) bool { return status.Joined })
+			testkit.Must(ben.CheckRecipe(s.ctx, learnersRecipe))
+			s.follow(ada, ben)
+			s.awaitStatus("keeps the terms of the release that made it")
+			s.train(1, ada, ben)
+			s.say("set", "--dir=run", "--production", "--coordinators=1")
+			s.awaitStatus("is in production")
+			s.train(3, ada, ben)
+			s.finish(ada, ben)
+			s.wantTrue(ada, ben)
+		},
 		"volunteers": func(s *swarm) {
-			testkit.Check(s, os.RemoveAll(filepath.Join(s.dir, "archive")))
 			start(s)
+			s.loseArchive()
 			s.wantToGoOn("ada", "ben")
 			s.wantNewcomerTrue("cai")
 			s.startArchive("0")
 		},
 		"one_volunteer_and_a_newcomer": func(s *swarm) {
-			testkit.Check(s, os.RemoveAll(filepath.Join(s.dir, "archive")))
 			start(s)
+			s.loseArchive()
 			s.wantToGoOn("ada", "cai")
 			s.startArchive("0")
 		},
@@ -84,7 +118,11 @@ func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
 		},
 		"computing_archive": func(s *swarm) {
 			start(s)
-			s.startArchive("0", scriptWith(0)...)
+			flags := scriptWith(0)
+			if s.isOf("15125bd6") { // its archive has deleted the first results, so a script that comes late cannot audit them
+				flags = append([]string{fmt.Sprint("--trust-step=", backupStep)}, flags...)
+			}
+			s.startArchive("0", flags...)
 			s.awaitExportable()
 			s.wantExport(olderSteps)
 			s.wantToGoOn("cai", "dov")
@@ -95,7 +133,7 @@ func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
 			s.wantToGoOn("cai", "dov")
 		},
 	} {
-		for _, release := range []string{"394f3b0", "4ce75f1", "6bd6e28e"} {
+		for _, release := range []string{"394f3b0", "4ce75f1", "6bd6e28e", "15125bd6", "009f696a"} {
 			t.Run(name+"_of_"+release, func(t *testing.T) {
 				if !isOnOwnLoopback(t) {
 					return

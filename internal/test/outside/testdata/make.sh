@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 here=$PWD
-for release in 394f3b0 4ce75f1 6bd6e28e; do
+for release in 394f3b0 4ce75f1 6bd6e28e 15125bd6 009f696a; do
   build=$(mktemp -d)
   git -C "$(git rev-parse --show-toplevel)" archive "$release" | tar -x -C "$build"
   go build -C "$build" -o swarmweave ./cmd/swarmweave
