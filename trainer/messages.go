@@ -236,6 +236,8 @@ type Status struct {
 	Dropped string `json:"dropped,omitempty"`
 	// Idled says why the plan gives this peer no microbatches, if it gives none.
 	Idled string `json:"idled,omitempty"`
+	// Unfit says why it can have none, as its machine is too small for a stage.
+	Unfit string `json:"unfit,omitempty"`
 	// Resting says why a volunteer runs no peer for now. No other field is then set.
 	Resting string `json:"resting,omitempty"`
 	// Edition is the one that this peer's trainer must be of now. It is absent until a coordinator has answered.

@@ -1427,9 +1427,11 @@ type Order struct {
 	// No archive can take the peer's state just now.
 	Unarchived bool `protobuf:"varint,77,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	// For a peer that waits for its seat: the stage that it will have, and the last step decided there.
-	Waiting      *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Rest         *Rest     `protobuf:"bytes,470,opt,name=rest,proto3" json:"rest,omitempty"`
-	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Waiting *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Rest    *Rest     `protobuf:"bytes,470,opt,name=rest,proto3" json:"rest,omitempty"`
+	// What a stage needs, if the peer gets no microbatches for want of that.
+	NeededMemoryBytes uint64   `protobuf:"varint,13,opt,name=needed_memory_bytes,json=neededMemoryBytes,proto3" json:"needed_memory_bytes,omitempty"`
+	Coordinators      []string `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// All who have been revoked. It comes at the start of a line, and whenever it has grown.
 	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// The part of the organiser's latest that a peer needs before it has a seat. It comes likewise.
@@ -1615,6 +1617,13 @@ func (x *Order) GetRest() *Rest {
 		return x.Rest
 	}
 	return nil
+}
+
+func (x *Order) GetNeededMemoryBytes() uint64 {
+	if x != nil {
+		return x.NeededMemoryBytes
+	}
+	return 0
 }
 
 func (x *Order) GetCoordinators() []string {
@@ -3487,7 +3496,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\x88\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xb8\n" +
 	"\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3511,7 +3520,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"unarchived\x18M \x01(\bR\n" +
 	"unarchived\x121\n" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12(\n" +
-	"\x04rest\x18\xd6\x03 \x01(\v2\x13.swarmweave.v1.RestR\x04rest\x12\"\n" +
+	"\x04rest\x18\xd6\x03 \x01(\v2\x13.swarmweave.v1.RestR\x04rest\x12.\n" +
+	"\x13needed_memory_bytes\x18\r \x01(\x04R\x11neededMemoryBytes\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x124\n" +
 	"\bcontrols\x18\xce\x04 \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x12\x17\n" +

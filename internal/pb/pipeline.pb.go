@@ -156,8 +156,6 @@ type Course struct {
 	Leads bool `protobuf:"varint,14,opt,name=leads,proto3" json:"leads,omitempty"`
 	// It is to take no microbatches: it lacks the memory, or its gradient would not count.
 	Excused bool `protobuf:"varint,15,opt,name=excused,proto3" json:"excused,omitempty"`
-	// What the stage needs, if that is the memory.
-	NeededMemoryBytes uint64 `protobuf:"varint,18,opt,name=needed_memory_bytes,json=neededMemoryBytes,proto3" json:"needed_memory_bytes,omitempty"`
 	// The showing whose sketch would outlive this conductor. A trainer that has shown one is given no task before that.
 	Cleared uint64 `protobuf:"fixed64,16,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// The stage's hand-ins come with sketches, so a trainer must show one to be given tasks.
@@ -317,13 +315,6 @@ func (x *Course) GetExcused() bool {
 		return x.Excused
 	}
 	return false
-}
-
-func (x *Course) GetNeededMemoryBytes() uint64 {
-	if x != nil {
-		return x.NeededMemoryBytes
-	}
-	return 0
 }
 
 func (x *Course) GetCleared() uint64 {
@@ -1354,7 +1345,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
 	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
-	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\"\xd7\t\n" +
+	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\"\xa7\t\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1371,8 +1362,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x05idled\x18\f \x01(\bR\x05idled\x12\x1a\n" +
 	"\breleased\x18\r \x01(\bR\breleased\x12\x14\n" +
 	"\x05leads\x18\x0e \x01(\bR\x05leads\x12\x18\n" +
-	"\aexcused\x18\x0f \x01(\bR\aexcused\x12.\n" +
-	"\x13needed_memory_bytes\x18\x12 \x01(\x04R\x11neededMemoryBytes\x12\x18\n" +
+	"\aexcused\x18\x0f \x01(\bR\aexcused\x12\x18\n" +
 	"\acleared\x18\x10 \x01(\x06R\acleared\x12\x1a\n" +
 	"\bsketched\x18\x11 \x01(\bR\bsketched\x127\n" +
 	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x12\"\n" +

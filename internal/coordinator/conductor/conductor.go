@@ -149,7 +149,8 @@ func (c *Conductor) Drain() Output {
 }
 
 func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
-	if order.Rest = c.restOf(v); c.spares(v, now, order) {
+	order.Rest, order.NeededMemoryBytes = c.restOf(v), c.neededMemoryBytes(v)
+	if c.spares(v, now, order) {
 		return
 	}
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now

@@ -205,7 +205,6 @@ func (c *commons) coursesOf(v *volunteer) (open, next *pb.Course) {
 			course.Cleared, course.Sketched = p.crews[s.index].Stints[v.id].Cleared(), s.last.GetSketched()
 			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
 			course.Shunned = append(guard.Shunned(v.id, guard.Of(s.last)), guard.Shunned(v.id, guard.Of(s.receivers(false).last))...)
-			course.NeededMemoryBytes = c.neededMemoryBytes(v)
 			courses[i] = course
 		}
 	}

@@ -113,6 +113,8 @@ func activity(s trainer.Status) string {
 		return "paused by the organiser"
 	case s.TrainerAwayS > stalledAfterS && s.Idled == "":
 		return "stalled: the script has made no call for " + observe.Duration(s.TrainerAwayS) + "; if it hangs, `kill` it, and `volunteer` starts it again"
+	case s.Unfit != "":
+		return "idled: " + s.Unfit
 	case s.Dropped != "":
 		return "sitting out: " + observe.Printable(s.Dropped)
 	case s.Idled != "":

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,7 @@ type orders struct {
 	pacedAt   time.Time
 	waiting   *pb.Position // the stage that the peer will have, while it has no seat
 	rest      *pb.Rest     // nil unless the plan idles the peer
+	whyUnfit  string       // empty unless it lacks a stage's memory
 	suspended string       // why, while it is
 	stranded  bool         // the ledger has lost a step that it has seen
 	controls  *pb.Controls
@@ -55,6 +57,7 @@ func (c *Core) Obey(now time.Time, order *pb.Order) bool {
 	if !order.Introduce { // a greeting says nothing of these
 		c.noteSuspension(order.Suspended)
 		c.noteRest(now, order.Rest)
+		c.noteMemory(order.NeededMemoryBytes)
 	}
 	if order.Receipt != nil {
 		c.Decide(order.Receipt)
@@ -103,6 +106,18 @@ func (c *Core) noteSuspension(why string) {
 		c.log.Warn("this peer is out of the run: " + why)
 	}
 	c.host.Wake(CallsDue)
+}
+
+func (c *Core) noteMemory(neededBytes uint64) {
+	wasFit := c.whyUnfit == ""
+	c.whyUnfit = ""
+	if neededBytes == 0 {
+		return
+	}
+	c.whyUnfit = fmt.Sprintf("this peer gets no microbatches, as a stage needs %d MB of memory, and its GPU or --stage-memory-mb has less", (neededBytes+1e6-1)/1e6)
+	if wasFit {
+		c.log.Warn(c.whyUnfit)
+	}
 }
 
 func (c *Core) noteRest(now time.Time, rest *pb.Rest) {

@@ -45,8 +45,9 @@ func (c *Core) Status(now time.Time) *trainer.Status {
 		status.Begun = c.pace.GetBegun() && c.pace.Serial == s.Serial
 		status.HandedIn, status.Progress, status.Dropped = c.Member.HandedIn(s.Step) != 0, c.Member.Arrived(), s.Seats[mine].Drop.GetDetail()
 	}
+	status.Unfit = c.whyUnfit
 	if c.rest != nil {
-		status.Idled, status.Dropped = whyIdled, ""
+		status.Idled, status.Dropped = cmp.Or(c.whyUnfit, whyIdled), ""
 	}
 	status.UpMbit, status.DownMbit = inMbit(c.pace.GetEstimate().GetUp()), inMbit(c.pace.GetEstimate().GetDown())
 	for _, slice := range s.Slices {

@@ -3,6 +3,7 @@ package endtoend_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -62,6 +63,9 @@ func TestMicrobatchesGoThroughAndWeighTheAverage(t *testing.T) {
 				tally, err := v.Pipeline(s.ctx, step, pass)
 				if err != nil || len(tally.Lost) > 0 || (v.config.StageMemoryBytes > 0 && tally.Finished > 0) {
 					t.Errorf("%s: %+v, %v", v.config.Name, tally, err)
+				}
+				if status, _ := v.Status(s.ctx); strings.Contains(status.Unfit, "MB of memory") != (v.config.StageMemoryBytes > 0) {
+					t.Errorf("%s is told %q", v.config.Name, status.Unfit)
 				}
 				h := s.handIn(v, step, gradient(), float64(tally.Finished))
 				<-h.answered

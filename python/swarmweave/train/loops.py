@@ -106,7 +106,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         with job.precision(device):
             work = stage.step()
         log.debug("step %d in stage %d: microbatches %s, ends %s", work.step, work.stage, work.microbatches, work.ends)
-        _report(work.receipt)
+        _report(work.receipt, f"; this machine did {len(work.microbatches)} microbatches")
         if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
             _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
 
@@ -127,7 +127,7 @@ def _has_later_data(peer: Peer, described: Json) -> bool:
     )
 
 
-def _report(receipt: Receipt | None) -> None:
+def _report(receipt: Receipt | None, own_part: str = "") -> None:
     if receipt:
         loss = "" if receipt.loss is None else f", loss {receipt.loss:.4f}"
-        log.info("step %d: %.0f tokens%s", receipt.step, receipt.weight, loss)
+        log.info("step %d: %.0f tokens%s%s", receipt.step, receipt.weight, loss, own_part)
