@@ -28,6 +28,8 @@ type Receipt struct {
 	// Suspended are the peers that this step has put out of the later ones.
 	Suspended []Drop `json:"suspended,omitempty"`
 	Digest    string `json:"digest"`
+	// Deposited says that an archive had the result on disk before the commit.
+	Deposited bool   `json:"deposited,omitempty"`
 	Aborted   string `json:"aborted,omitempty"`
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
@@ -113,6 +115,8 @@ type Drop struct {
 	Detail string `json:"detail"`
 	// Reserve says that its peer was called on to own, as no member and no guest could.
 	Reserve bool `json:"reserve,omitempty"`
+	// OnDisk says that its peer has kept the result all the same.
+	OnDisk bool `json:"on_disk,omitempty"`
 }
 
 // A Plan lists, for each stage in order, its groups of peer IDs.

@@ -93,6 +93,9 @@ OF_MICROBATCHES = {
     overlap.activations_within_their_error: lambda e, call, r: backward(e, call).update(error=1),
 }
 OF_NOISE = {noise.within_the_bound: lambda e, call, r: e["settings"][0].update(noise=1e-6)}
+OF_PRODUCTION = {
+    ledger.nothing_rests_on_one_machine: lambda e, call, r: r.update(members=r["members"][:1], dropped=[], deposited=False),
+}
 OF_RECIPES = {
     changes.true_editions: lambda e, call, r: r.update(edition=99),
     changes.one_recipe_an_edition: lambda e, call, r: e.update(script=[{"edition": 0, "rate": "9"}]),
@@ -104,6 +107,7 @@ OF_RECIPES = {
 
 def lies_for(settings):
     lies = LIES | (OF_STATES if settings.stateful else {}) | (OF_MICROBATCHES if settings.microbatches else {})
+    lies |= OF_PRODUCTION if settings.production else {}
     return lies | (OF_RECIPES if settings.recipe else {}) | (OF_NOISE if settings.noise else {})
 
 

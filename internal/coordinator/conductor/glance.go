@@ -84,7 +84,7 @@ func (s *stage) glanceAtPrecision(now time.Time, glance *pb.Glance_Stage) {
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.isDecided(), Slices: s.schedule.GetSlices()}
-	if s.awaits != "" && s.count(func(seat *seat) bool { return seat.last.GetHasTrainer() }) > 0 {
+	if s.isProduction() || s.count(func(seat *seat) bool { return seat.last.GetHasTrainer() }) > 0 {
 		glance.Awaits = s.awaits
 	}
 	glance.Awaits = cmp.Or(s.whyNoSettings(now), glance.Awaits, s.whyPausing(now))

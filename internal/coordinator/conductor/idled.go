@@ -35,11 +35,11 @@ func (o *sittingOut) noteHandIn() {
 	o.usual, o.longest, o.lasted, o.stage = max(o.longest, o.usual/2), 0, 0, nil
 }
 
-// watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun. Stages that only average
+// watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun, or is held. Stages that only average
 // may compute for any time, so there the foremost must also have gone far ahead.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
-	if c.watchedAt = now; c.isPipelined() && (c.dealer() == nil || !c.dealer().HasBegun()) {
+	if c.watchedAt = now; c.isPipelined() && (c.dealer() == nil || !c.dealer().HasBegun()) && !c.holdsTrainersUp() {
 		return
 	}
 	for _, s := range c.stages {

@@ -33,6 +33,7 @@ type stage struct {
 	recentStarts   map[uint64]time.Time // by step
 	recovering     bool
 	skipsTo        uint64              // see skipToSafety
+	waitingSince   time.Time           // see waits.go; through any steps that it has skipped
 	postponed      bool                // others are paced first
 	entangled      bool                // one of its volunteers has a seat in another stage too
 	heard          []*seat             // whose reports it has yet to take in

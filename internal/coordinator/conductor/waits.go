@@ -8,9 +8,12 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // A round that could only abort for want of other machines does not begin, so that its data is not skipped. This only spares
@@ -39,6 +42,11 @@ func (s *stage) awaitMachines(now time.Time) {
 	if s.awaits = ""; !s.started() && s.count((*seat).Known) == 0 {
 		s.awaits = cmp.Or(s.whyTooFewDisks(now, 0), s.whyUnseconded())
 	}
+	if s.awaits == "" {
+		s.waitingSince = time.Time{}
+	} else {
+		s.waitingSince = cmp.Or(s.waitingSince, now)
+	}
 	if was == "" && s.awaits != "" {
 		s.log.Info("waiting for other machines", "stage", s.index, "step", s.step, "why", s.awaits)
 	}
@@ -56,7 +64,8 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 		return "fewer than three of its peers can keep a result, and " + why
 	}
 	disks := more + s.count(func(seat *seat) bool { return seat.mayKeep(now) })
-	if !s.isProduction() || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived()) {
+	hasNobody := disks == 0 // no hand-in will come, and the stage is given others
+	if !s.isProduction() || hasNobody || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived()) {
 		return ""
 	}
 	cure := "add a volunteer"
@@ -86,10 +95,19 @@ func (s *stage) holdsMicrobatches(step uint64) bool {
 	return s.isProduction() && step > s.inheritedStep && (waits || s.registrar.AwaitsSecond(s.index))
 }
 
+// holdsTrainersUp reports whether some of a pipeline's trainers have asked for a step that is held.
+func (c *Conductor) holdsTrainersUp() bool {
+	hasAsked := func(s *stage) bool { return s.count(func(seat *seat) bool { return seat.shift().GetAsked() }) > 0 }
+	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.holdsMicrobatches(s.step) }) && slices.ContainsFunc(c.stages, hasAsked)
+}
+
 // skipToHelp aborts a waiting step if the peers that would end the wait have seats only from a later one, and reports whether it did.
 func (s *stage) skipToHelp(now time.Time) bool {
-	next := s.plans.Newest()
-	if s.awaits == "" || s.started() || controls.Halts(next) {
+	next, patience := s.plans.Newest(), keepers.SilentAfter // in which those that it lacks may be back
+	if placement.IsFarBehind(s.step, next.FirstStepIn(s.index)) {
+		patience = max(s.deadline, survey.SeatKeptFor)
+	}
+	if s.awaits == "" || now.Sub(s.waitingSince) < patience || s.started() || controls.Halts(next) {
 		return false
 	}
 	coming := len(those(plans.PeersIn(next, s.index), func(id uint64) bool {

@@ -128,3 +128,16 @@ func TestAWaitingStepIsGivenUpOnceALaterPlanWouldEndTheWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortWaitCostsNoStep(t *testing.T) {
+	s := withArchive(inProduction(newScript(t, fastLink)))
+	s.spoil = archiveTroubles["cannot write"]
+	s.compute(time.Second)
+	s.seatNewcomers(2)
+	s.play(time.Second, s.holding)
+	s.expectWait("cannot write")
+	s.spoil = nil
+	if s.play(scriptedDeadline, s.holding); !s.hasMember(0) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

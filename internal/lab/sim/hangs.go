@@ -59,7 +59,8 @@ func (j *judge) checkHangs(report *pb.Report) {
 		return
 	}
 	isAwake := func(m *machine) bool { return m.habits.hungUntil <= w.now }
-	if j.askedStep != shift.Step || (shift.Ahead && !slices.ContainsFunc(w.machines, isAwake)) { // nobody waits for such a step
+	isHeld := j.stepClock != nil && slices.ContainsFunc(j.stepClock.held, func(s span) bool { return s.to > w.now })
+	if j.askedStep != shift.Step || isHeld || (shift.Ahead && !slices.ContainsFunc(w.machines, isAwake)) { // nobody waits for such a step
 		j.askedStep, j.askedAt = shift.Step, w.now
 	}
 	if took, allowed := w.now-j.askedAt, microbatchesTake+w.hardEnd(); took > allowed {

@@ -304,6 +304,9 @@ func (j *judge) checkPreference(step uint64, f *pb.Checkpoint_File) {
 	if !w.archiveComputes() || f.Basis == pb.Checkpoint_BASIS_ARCHIVE || f.Basis == pb.Checkpoint_BASIS_ACCEPTED || !j.isQuiet(3*w.deadline()) {
 		return
 	}
+	if w.isProduction() && f.ComputedBy[0].Id == w.archive.id { // no member is left to second it
+		return
+	}
 	saves := j.computationsOf(w.archive.id, f.Stage, step)
 	isUntouched := len(j.disturbances) == 0 && len(j.rotted) == 0 && w.archive.habits.slips == 0
 	hasRecovered := step > j.lastStormyRound+2*w.interval

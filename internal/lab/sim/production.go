@@ -39,6 +39,14 @@ func (w *world) answerCall(advice string) {
 	}
 }
 
+// answerHalt does what `status` says while an edition waits for a checkpoint that only one machine has computed.
+func (w *world) answerHalt(glance *pb.Glance) {
+	isLone := func(s *pb.ArchiveGlance_Stage) bool { return isOneMachines(s.Basis) }
+	if w.controls.GetComing() != nil && slices.ContainsFunc(glance.GetArchive().GetStages(), isLone) {
+		w.answerCall("add a volunteer")
+	}
+}
+
 // countLastComputers counts the members of each stage's last step that are still there, and an archive's script.
 func (w *world) countLastComputers() {
 	w.lastComputers = mostMachines

@@ -25,7 +25,9 @@ func (w *world) endStalls(t *term) {
 		return
 	}
 	w.lookedAt = w.now
-	for stage, shown := range t.conductor.Glance(t.clock()).Stages {
+	glance := t.conductor.Glance(t.clock())
+	w.answerHalt(glance)
+	for stage, shown := range glance.Stages {
 		if shown.Awaits == "" {
 			aborted := w.ledger.receipt(stage, w.ledger.lastStep(uint32(stage))).GetAborted()
 			w.revokeLostArchives(aborted)

@@ -25,6 +25,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Edition: r.Edition.GetNumber(),
 		Microbatches: int(r.Microbatches), MicrobatchesBefore: r.MicrobatchesBefore, Inherited: r.InheritedStep == nil, FactorAnnounced: r.FactorAnnounced,
 		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil, LostMicrobatches: int(r.LostMicrobatches),
+		Deposited: r.Deposited,
 	}
 	for _, g := range r.Guests {
 		receipt.Guests = append(receipt.Guests, trainer.Guest{ID: identity.FormatID(g.Id), Name: g.Name})
@@ -40,7 +41,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		receipt.Rollbacks = append(receipt.Rollbacks, trainer.Rollback{ToStep: b.ToStep, AtStep: b.AtStep})
 	}
 	for _, d := range r.Dropped {
-		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail, Reserve: d.Reserve})
+		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail, Reserve: d.Reserve, OnDisk: d.OnDisk})
 	}
 	for _, s := range r.Guard.GetSuspensions() {
 		if s.Step == r.Step {

@@ -16,6 +16,16 @@ def nothing_lost(record):
             yield f"{key(r)} was confirmed with {len(r['members'])} members, but on {kept} disks"
 
 
+def nothing_rests_on_one_machine(record):
+    """Holds in production. No fault excuses it."""
+    for r in record.commits:
+        if (disks := r.get("deposited", False) + sum(p.get("on_disk", False) for p in r["members"] + r.get("dropped", []))) < 2:
+            yield f"{key(r)} was confirmed on {disks} disks"
+    for named in record.entries["checkpoint"]:
+        if named["step"] and named["settled"] and len(set(named["computed_by"])) < 2 and named.get("basis") != "accepted":
+            yield f"the checkpoint of {key(named)} is settled on the word of {named['computed_by']}"
+
+
 def minority_commits_nothing(record):
     for span in record.entries["nothing_may_commit"]:
         for r in record.commits:
