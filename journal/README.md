@@ -253,5 +253,8 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The archive is a witness, and what no witness can do](541-the-archive-is-a-witness.md)
 - [Sign the bytes that are sent, and forge no heartbeat](542-bytes-that-are-signed.md)
 - [A stream resumes provably, or is refused](570-a-stream-resumes-provably.md)
+- [Trying an optimizer before it is the run's](571-trying-an-optimizer.md)
+- [Several optimizers as one state](572-several-optimizers.md)
+- [Three blind spots of the wrappers](573-what-a-wrapper-cannot-see.md)
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)

@@ -24,8 +24,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
-- [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
-- [A loss can use a weight of no stage unseen](an-unwatched-loss-uses-a-foreign-weight.md)
 - [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
@@ -65,6 +63,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 - [A lone member with bad memory commits a wrong digest](lone-member-wrong-digest.md)
 - [A replica that hands in alone is believed](lone-replica-is-believed.md)
+- [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
 - [A mishap within the tolerance passes for rounding](small-mishap-passes-for-rounding.md)
 - [A member that is away for long never gets its step's result](missed-commit-is-lost.md)
 - [A step can be committed to one disk](three-disks-can-be-one.md)
@@ -217,6 +216,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A restart brought back a state that had been given up as wrong](a-restart-brings-a-wrong-save-back.md)
 - [In Lightning, a batch whose shape fits two counts could weigh by the wrong one](a-batchs-shape-has-two-counts.md)
 - [Two configurations were equal if they differed only in an enum, a set, a type or an object](a-configs-objects-compare-equal.md)
+- [A loss can use a weight of no stage unseen](an-unwatched-loss-uses-a-foreign-weight.md)
+- [A restart split the replicas of an optimizer whose moments were in no state](unsaved-moments-split-the-replicas.md)
 - [A checkpoint from an epoch's end reshuffles a stream that saves torch's generator](an-epochs-checkpoint-reshuffles-a-stream.md)
 - [A restart rewound a stream's own generator](a-streams-own-generator-is-rewound.md)
 - [A copied block was drawn again as if it were LoRA](a-copied-block-is-redrawn-as-lora.md)
@@ -639,6 +640,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Trainers that share a busy machine starve each other](spinning-threads-starve-trainers.md)
 - [A rewind did nothing until a volunteer came](a-rewind-waits-for-a-volunteer.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](an-empty-hand-in-aborts-every-step.md)
+- [Muon with AdamW beside it left a run that no script could go on with](muon-beside-adamw-spoils-the-run.md)
+- [SOAP and Shampoo stalled a run of unlike processors](soap-stalls-on-unlike-processors.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](a-second-hang-is-waited-for-longer.md)
 - [A moved peer sits out more steps than it did](a-moved-peer-sits-out-more-steps.md)
 - [Old results fill a small disk in a run without a state](results-fill-a-small-disk-without-a-state.md)

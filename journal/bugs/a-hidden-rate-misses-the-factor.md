@@ -12,4 +12,4 @@
 
 **Test.** `test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate`.
 
-**Cost.** Three small steps more. Stored steps that missed the factor replay with it, so upgrade such a run at a checkpoint. A class that cannot be copied is still taken to read its rate.
+**Cost.** Three small steps more. Stored steps that missed the factor replay with it, so upgrade such a run at a checkpoint. A class that cannot be copied [is refused when a factor comes](../573-what-a-wrapper-cannot-see.md): `test_a_factor_is_refused_if_no_copy_can_show_that_it_counts`.

@@ -1,6 +1,6 @@
 # A change of weights that is undone within a task taints a pipeline
 
-**Open.** WRONG
+**Assumed.** WRONG
 
 **Found by** a model reading [the project's records](changed-replica-dies-unchecked.md) (K40).
 
@@ -14,4 +14,4 @@ A second prototype computed on private copies of the weights. That stopped a thr
 
 **Why no check is enough.** The script's threads share the passes' memory. One that writes just as a pass computes, and puts the bits back before the next check, passes any number of checks, and makes a second computation agree. That would still catch most accidents, at twice the work in every pipeline, and was not built.
 
-**Test.** `test_an_output_of_weights_that_were_changed_and_put_back_is_held` is expected to fail.
+**No fix is possible:** [the two histories](../573-what-a-wrapper-cannot-see.md#a-change-that-is-undone-no-fix-is-possible).

@@ -39,11 +39,11 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
 | K34 | partly fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) | `test_nor_can_a_new_process_that_has_loaded_its_weights` |
 | K35 | fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md); [Around a first step, they still could](../bugs/a-first-move-goes-unnoticed.md) |  |
-| K36 | partly fixed | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
+| K36 | fixed | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) |  |
 | K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
 | K38 | fixed | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) |  |
 | K39 | fixed | [An optimizer that stops reading its rate misses the organiser's factor](../bugs/a-hidden-rate-misses-the-factor.md) |  |
-| K40 | open | [A change of weights that is undone within a task taints a pipeline](../bugs/an-undone-change-taints-a-pipeline.md) | `test_an_output_of_weights_that_were_changed_and_put_back_is_held` |
+| K40 | assumed | [A change of weights that is undone within a task taints a pipeline](../bugs/an-undone-change-taints-a-pipeline.md) |  |
 | K41 | fixed | [An export's running statistics were one machine's](../bugs/an-exports-statistics-are-one-machines.md) |  |
 | K42 | partly fixed | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
 | K43 | fixed | [One quick key committed alone, if the others computed for longer than the deadline](../bugs/a-quick-key-shuts-the-others-out.md) |  |

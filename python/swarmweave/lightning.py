@@ -81,7 +81,10 @@ class Callback(lightning.Callback):
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
         schedules = trainer.lr_scheduler_configs
         if len(trainer.optimizers) != 1 or len(schedules) > 1 or not module.automatic_optimization:
-            raise Error("a run has one optimizer and at most one scheduler: use those, and automatic optimization")
+            raise Error(
+                "use automatic optimization, with one optimizer and at most one scheduler: make one of several "
+                "optimizers with swarmweave.torch.Joined(muon, adamw)"
+            )
         if any((schedule.interval, schedule.frequency) != ("step", 1) for schedule in schedules):
             raise Error('give the scheduler "interval": "step", as an epoch is of another length on every peer')
         if trainer.world_size > 1:

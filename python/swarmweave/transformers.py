@@ -19,6 +19,7 @@ from .errors import Error
 from .peer import Peer
 from .torch import Sampler
 from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
+from .torch.joined import join
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
@@ -86,6 +87,7 @@ class Trainer(transformers.Trainer):
         **settings: Any,
     ) -> None:
         super().__init__(*arguments, **settings)
+        self.optimizer, self.lr_scheduler = join(self.optimizer, self.lr_scheduler)
         if self.args.max_steps <= 0:
             raise Error("set max_steps: it counts the swarm's steps, and an epoch is of another length on every peer")
         if self.args.world_size > 1:

@@ -13,7 +13,6 @@ from torch import nn
 import swarmweave
 from swarmweave import daemon, errors
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage
-from swarmweave.torch.seal import Seal
 
 
 class Symptom(Exception):
@@ -62,19 +61,6 @@ def test_master_weights_outside_the_state_are_declined(swarm_of):
     assert ada.check_recipe().missing
 
 
-@known_bug("an-undone-change-taints-a-pipeline")
-def test_an_output_of_weights_that_were_changed_and_put_back_is_held():
-    model, inputs = nn.Linear(4, 4), torch.eye(4)
-    seal, true = Seal(Part(model, torch.optim.SGD(model.parameters()))), model(inputs)
-    with torch.no_grad():
-        model.weight.neg_()
-        assert not model(inputs).equal(true)
-        assert seal.check_output()
-        model.weight.neg_()
-    if not seal.check_output():
-        raise Symptom
-
-
 def stage_beside(peer, body, loss, model=None):
     part = Part(body, torch.optim.SGD(body.parameters()), model=model)
     return Stage(peer, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, loss)
@@ -87,9 +73,10 @@ def stage_beside(peer, body, loss, model=None):
         (nn.Sequential, "aot_eager"),
         (lambda *layers: copy.deepcopy(nn.Sequential(*layers)), None),
         (lambda *layers: pickle.loads(pickle.dumps(nn.Sequential(*layers))), None),
-        pytest.param(lambda *layers: layers, None, marks=known_bug("an-unwatched-loss-uses-a-foreign-weight")),
+        (lambda *layers: layers, None),
+        (lambda *layers: layers, "aot_eager"),
     ],
-    ids=["plain", "compiled", "copied", "unpickled", "never one model"],
+    ids=["plain", "compiled", "copied", "unpickled", "never one model", "and compiled"],
 )
 def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too(swarm_of, whole, backend):
     def loss(output, labels):
@@ -100,7 +87,6 @@ def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too
     stage = stage_beside(ada, body, torch.compile(loss, backend=backend, fullgraph=True) if backend else loss)
     with pytest.raises(swarmweave.Error, match="the loss uses"):
         stage.step()
-        raise Symptom
 
 
 @pytest.mark.parametrize("backend", [None, "aot_eager"])
@@ -110,9 +96,20 @@ def test_so_is_any_that_the_loss_would_train_though_no_module_has_it_with_the_st
 
     _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
     embedding, body = nn.Embedding(4, 4), nn.Linear(4, 4)
-    stage = stage_beside(ada, body, torch.compile(loss, backend=backend, fullgraph=True) if backend else loss)
+    stage = stage_beside(ada, body, torch.compile(loss, backend=backend, fullgraph=True) if backend else loss, body)
     with pytest.raises(swarmweave.Error, match=r"the loss trains a weight \[4, 4\]"):
         stage.step()
+
+
+def test_so_is_a_head_that_only_a_later_microbatch_uses(swarm_of):
+    def loss(output, labels):
+        return (next(heads)(output) - labels).square().mean()
+
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    body, head = model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
+    heads = iter([nn.Identity(), head])
+    with pytest.raises(swarmweave.Error, match=r"the loss uses 1\.weight"):
+        stage_beside(ada, body, loss, model).step()
 
 
 def test_a_stage_that_is_its_own_model_may_have_a_teacher_in_one_module_with_it(swarm_of):
@@ -128,7 +125,8 @@ def test_a_stage_that_is_its_own_model_may_have_a_teacher_in_one_module_with_it(
 def test_a_teacher_is_no_part_of_the_model(swarm_of):
     (_, ada), shared = swarm_of(None, "ada", microbatches=2, activation_bytes=1000), nn.ReLU()
     student, teacher = (nn.Sequential(nn.Linear(4, 4), shared) for _ in range(2))
-    assert stage_beside(ada, student, lambda x, y: (x - teacher(y).detach()).square().mean()).step().microbatches
+    stage = stage_beside(ada, student, lambda x, y: (x - teacher(y).detach()).square().mean(), model=student)
+    assert stage.step().microbatches
 
 
 @pytest.mark.parametrize(

@@ -152,7 +152,7 @@ def test_but_one_that_reads_none_of_its_values_does_not(swarm_of, loss_with):
 @pytest.mark.parametrize("use", [lambda x, w: x @ w.data.T, lambda x, w: w.to(x.double()), lambda x, w: w[0] + x])
 def test_a_view_or_a_copy_of_such_a_head_is_a_use_of_it(use):
     weight = nn.Parameter(torch.ones(4, 4))
-    with pytest.raises(swarmweave.Error, match="the loss uses head"), Outsiders([("head", weight)]).watching():
+    with pytest.raises(swarmweave.Error, match="the loss uses head"), Outsiders([("head", weight)]).watching([]):
         use(torch.ones(4), weight)
 
 

@@ -4,6 +4,7 @@ from . import causal_lm
 from .activations import activation_bytes
 from .diloco import DiLoCo
 from .exports import export_with
+from .joined import Joined
 from .optimizer import Optimizer
 from .part import Ends, Part
 from .passes import Loss, Work, mean_loss
@@ -13,6 +14,7 @@ from .stage import Stage
 __all__ = [
     "DiLoCo",
     "Ends",
+    "Joined",
     "Loss",
     "Optimizer",
     "Part",

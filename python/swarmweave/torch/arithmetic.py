@@ -10,6 +10,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from .. import devices
+from .joined import owned_groups
 
 # Some releases of torch add a norm's squares one after another on a CPU. Beyond so many, that is more than rounding.
 LONG = 1 << 14
@@ -49,9 +50,10 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
 
 def fused_groups(optimizer: torch.optim.Optimizer) -> list[bool]:
     """Says which groups have a fused kernel, where that matters: it rounds 16 bits once, and others at each term."""
-    groups = optimizer.param_groups
-    is_coarse = any(weight.requires_grad and weight.element_size() < 4 for g in groups for weight in g["params"])
-    return [bool(group.get("fused")) for group in groups] if is_coarse and type(optimizer) in FUSED_ANYWHERE else []
+    groups = [(type(owner) in FUSED_ANYWHERE, group) for owner, group in owned_groups(optimizer)]
+    weights = (weight for may_fuse, group in groups if may_fuse for weight in group["params"])
+    is_coarse = any(weight.requires_grad and weight.element_size() < 4 for weight in weights)
+    return [may_fuse and bool(group.get("fused")) for may_fuse, group in groups] if is_coarse else []
 
 
 def fuse(optimizer: torch.optim.Optimizer, wanted: object) -> list[bool]:

@@ -14,6 +14,7 @@ from ..errors import Error
 from ..messages import Json
 from . import arithmetic, checkpoint, draws
 from .checkpoint import SWITCHES, Tensors
+from .joined import identity, members, name_of
 
 # Two honest draws of so many values, or more, differ in size by less than this factor.
 MANY, FACTOR = 64, 4
@@ -55,8 +56,8 @@ class Beginning:
     ) -> None:
         """`base` has the frozen weights that the trained ones may have been computed from."""
         self.note_settings(optimizer, scheduler)
-        self._makers = _makers(optimizer)
-        self._unclear = _unclear(optimizer) if self._makers else []
+        self._makers = [maker for member in members(optimizer) for maker in _makers(member)]
+        self._unclear = [value for member in members(optimizer) if _makers(member) for value in _unclear(member)]
         self.state_keys = {key for state in _states(optimizer).values() for key in state}
         self._rest = copy.deepcopy(checkpoint.rest_of(optimizer.state_dict()))
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
@@ -83,7 +84,7 @@ class Beginning:
         for weight, key, spread in self._unclear:
             if not optimizer.state.get(weight) and Spread.of(weight) != spread:
                 raise Error(
-                    f'{type(optimizer).__name__} may have computed its "{key}" from this script\'s weights, which the '
+                    f'{name_of(optimizer)} may have computed its "{key}" from this script\'s weights, which the '
                     "organiser's replace: load the organiser's weights before you build the optimizer"
                 )
         for weight, makers in self._makers:
@@ -124,14 +125,14 @@ class Beginning:
 
 
 # An optimizer that is wrapped again has been trained meanwhile.
-_beginnings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Beginning] = weakref.WeakKeyDictionary()
+_beginnings: weakref.WeakKeyDictionary[object, Beginning] = weakref.WeakKeyDictionary()
 
 
 def of(optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors, base: Tensors) -> Beginning:
     """Call it before the first load or step."""
-    if optimizer not in _beginnings:
-        _beginnings[optimizer] = Beginning(optimizer, scheduler, trained, base)
-    return _beginnings[optimizer]
+    if (key := identity(optimizer)) not in _beginnings:
+        _beginnings[key] = Beginning(optimizer, scheduler, trained, base)
+    return _beginnings[key]
 
 
 def may_depend_on_base(configs: Iterable[Any]) -> bool:

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import inspect
 from collections.abc import Iterator, Mapping, Set
 from typing import Any
 
@@ -32,7 +33,7 @@ def _pieces(value: Any, parents: tuple[int, ...]) -> Iterator[str | bytes | memo
         yield ascii(value)
     elif isinstance(value, bytes):
         yield value
-    elif id(value) not in parents:  # an object may refer to its owner
+    elif id(value) not in parents and not inspect.isroutine(value):  # an object may refer to its owner
         members = _members(value)
         yield str(len(members))
         for member in members:
@@ -54,7 +55,7 @@ def _members(value: Any) -> list[Any]:
             return sorted(extended("", member) for member in value)
         case list() | tuple():
             return list(value)
-    with contextlib.suppress(Exception):  # what cannot be pickled is a handle or a function, and no data
+    with contextlib.suppress(Exception):  # what cannot be pickled is a handle, and no data
         _, arguments, *rest = value.__reduce_ex__(4)
         return [arguments, *rest[:1], *(list(items or ()) for items in rest[1:3])]
     return []

@@ -16,6 +16,7 @@ from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
 from . import arithmetic, checkpoint, factor, lookahead, recipe, rehearsal, seal
+from .joined import Optimizers, Schedulers, identity, is_torchs, join, members, name_of
 from .optimizer import Optimizer
 from .part import Part
 from .wrapper import Wrapper
@@ -61,9 +62,9 @@ class DiLoCo(Wrapper):
         self,
         peer: Peer,
         model: torch.nn.Module,
-        inner: torch.optim.Optimizer,
-        outer: torch.optim.Optimizer,
-        scheduler: torch.optim.lr_scheduler.LRScheduler | None = None,
+        inner: Optimizers,
+        outer: Optimizers,
+        scheduler: Schedulers = None,
         *,
         local_steps: int,
         weight: float = 1.0,
@@ -76,6 +77,7 @@ class DiLoCo(Wrapper):
         overlap_until: int = 0,
         settings: Mapping[str, object] | None = None,
     ) -> None:
+        inner, scheduler = join(inner, scheduler)
         super().__init__(peer, inner, scheduler, weight)
         self._local, self._local_steps = Part(model, inner, scheduler), local_steps
         self._local.max_grad_norm = max_grad_norm
@@ -85,9 +87,10 @@ class DiLoCo(Wrapper):
                 f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
             )
         self._id = peer.status().id
-        self._local.take_names(peer.check_recipe().names_digests[0])
+        self._local.take_names((run := peer.check_recipe()).names_digests[0])
+        recipe.check_all_trained(self._local, run, 0)
         if recipe.forget_if_set_anew(self._local, self._id) and scheduler:
-            _beginnings.pop(scheduler, None)
+            _beginnings.pop(identity(scheduler), None)
         described = recipe.describe(self._local, 0, saved=False)["settings"]
         inner_settings = {
             f"inner.{name}": text
@@ -98,12 +101,12 @@ class DiLoCo(Wrapper):
         self._first_masters = self._masters = _masters(inner)
         if self._masters and all(weight.eq(weight.flatten()[:1]).all() for weight in self._local.parameters().values()):
             raise Error(
-                f'the "{min(self._masters)}" of {type(inner).__name__} may be a constant or a copy of the weights: '
+                f'the "{min(self._masters)}" of {name_of(inner)} may be a constant or a copy of the weights: '
                 "have it make that in its first step"
             )
         if rehearsal.undoes_changes(self._local):
             raise Error(
-                f"{type(inner).__name__} overwrites the weights from values of its own, which would undo each outer "
+                f"{name_of(inner)} overwrites the weights from values of its own, which would undo each outer "
                 "step: have it keep its master weights in `state`, or choose another inner optimizer"
             )
         self._outer = _Outer(peer, model, outer, overlap_until=overlap_until, settings=settings)
@@ -114,7 +117,7 @@ class DiLoCo(Wrapper):
         self._doubts = self._outer.doubts
         if scheduler:
             groups = [{key: value for key, value in group.items() if key != "params"} for group in inner.param_groups]
-            _beginnings.setdefault(scheduler, copy.deepcopy((scheduler.state_dict(), groups)))
+            _beginnings.setdefault(identity(scheduler), copy.deepcopy((scheduler.state_dict(), groups)))
         self._rewind()
         self._set_out()
 
@@ -285,7 +288,7 @@ class DiLoCo(Wrapper):
             yield
         finally:
             changed = (name for name, text in recipe.groups(self._local) if text != before.get(name))
-            _scheduled_settings.setdefault(self._local.scheduler, set()).update(changed)
+            _scheduled_settings.setdefault(identity(self._local.scheduler), set()).update(changed)
 
     def _settle(self) -> None:
         self._settled = recipe.dials(self._local)
@@ -294,15 +297,15 @@ class DiLoCo(Wrapper):
     def _rewind(self) -> None:
         self._scheduled = 0
         if scheduler := self._local.scheduler:
-            state, groups = copy.deepcopy(_beginnings[scheduler])
+            state, groups = copy.deepcopy(_beginnings[identity(scheduler)])
             scheduler.load_state_dict(state)
-            changed = _scheduled_settings.get(scheduler, ())
+            changed = _scheduled_settings.get(identity(scheduler), ())
             for index, (group, first) in enumerate(zip(self._local.optimizer.param_groups, groups, strict=True)):
                 group.update({key: first[key] for key in first if key == "lr" or f"optimizer.{index}.{key}" in changed})
 
 
 def _masters(inner: torch.optim.Optimizer) -> set[str]:
     """The keys under which every weight's state that has them holds a copy of it. torch's own classes step none."""
-    weights = [] if type(inner).__module__.startswith("torch.") else checkpoint.parameters_of(inner)
+    weights = [w for member in members(inner) if not is_torchs(member) for w in checkpoint.parameters_of(member)]
     copies = [(set(inner.state.get(weight, {})), set(factor.masters(inner, weight))) for weight in weights]
     return {key for _, keys in copies for key in keys} - {key for own, keys in copies for key in own - keys}

@@ -6,6 +6,7 @@ import warnings
 from ..errors import Error
 from ..peer import Peer
 from . import checkpoint, recipe, rehearsal
+from .joined import name_of
 from .part import Part
 
 # What torch's schedulers set.
@@ -50,7 +51,7 @@ def load(peer: Peer, part: Part, stage: int, path: str) -> None:
     # Such a step would commit, and no trainer could apply it.
     if can_rehearse and isinstance(missed := rehearsal.missed_state(part), str):
         raise Error(
-            f'with these settings {type(part.optimizer).__name__} needs "{missed}", which the run\'s state lacks: the '
+            f'with these settings {name_of(part.optimizer)} needs "{missed}", which the run\'s state lacks: the '
             f"organiser can take them back with `swarmweave set --edition {saved.get('edition', 0)}`"
         )
 

@@ -9,6 +9,8 @@ import torch
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map_only
 
+from .joined import members, owned_groups
+
 Group = dict[str, Any]
 # These step by rates that they keep in their state.
 KEEP_RATES = (torch.optim.Rprop, torch.optim.ASGD)
@@ -25,10 +27,10 @@ def applied(optimizer: torch.optim.Optimizer, factor: float, unread: Collection[
 
         def to_step(*_: Any) -> None:
             present.close()
-            for index, group in enumerate(optimizer.param_groups):
-                if isinstance(optimizer, KEEP_RATES) or index in unread or group.get("lr") is None:
+            for index, (owner, group) in enumerate(owned_groups(optimizer)):
+                if isinstance(owner, KEEP_RATES) or index in unread or group.get("lr") is None:
                     for weight in (weight for weight in group["params"] if weight.grad is not None):
-                        present.enter_context(_changes_times(optimizer, weight, factor))
+                        present.enter_context(_changes_times(owner, weight, factor))
                 else:
                     present.enter_context(_rate_times(group, factor))
 
@@ -38,10 +40,10 @@ def applied(optimizer: torch.optim.Optimizer, factor: float, unread: Collection[
                 present.enter_context(hooks.given(group))
 
         # Hooks run twice if a subclass's step calls its parent's, and never if it has not initialised its base.
-        kinds: list[tuple[Any, Any]] = [
-            (optimizer._optimizer_step_pre_hooks, optimizer.register_step_pre_hook),
-            (optimizer._optimizer_step_post_hooks, optimizer.register_step_post_hook),
-        ]
+        kinds: list[tuple[Any, Any]] = []
+        for member in members(optimizer):
+            kinds.append((member._optimizer_step_pre_hooks, member.register_step_pre_hook))
+            kinds.append((member._optimizer_step_post_hooks, member.register_step_post_hook))
         for theirs, register in kinds:
             if theirs:
                 theirs.move_to_end(afterwards.enter_context(register(to_hooks)).id, last=False)
@@ -81,7 +83,8 @@ def _changes_times(optimizer: torch.optim.Optimizer, weight: torch.Tensor, facto
 
 def masters(optimizer: torch.optim.Optimizer, weight: torch.Tensor) -> dict[str, torch.Tensor]:
     """Finds the tensors in a weight's state that round to it."""
-    state = {} if isinstance(optimizer, KEEP_RATES) else optimizer.state.get(weight, {})
+    states = (member.state.get(weight) for member in members(optimizer) if not isinstance(member, KEEP_RATES))
+    state: dict[str, Any] = next(filter(None, states), {})
     floats = {key: value for key, value in state.items() if torch.is_tensor(value) and value.is_floating_point()}
     return {key: v for key, v in floats.items() if v.data_ptr() != weight.data_ptr() and v.to(weight).equal(weight)}
 

@@ -1,6 +1,5 @@
 """A guess at the weights that a round will bring, on which a peer computes while that round is under way."""
 
-import collections
 import contextlib
 import functools
 import threading
@@ -9,6 +8,7 @@ from collections.abc import Callable
 import torch
 
 from . import arithmetic, checkpoint, factor
+from .joined import hooks_of, is_torchs
 from .part import Part
 from .passes import seeded
 from .rehearsal import twin, twin_on, unread_rates
@@ -36,7 +36,7 @@ def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> No
     divisor = max(total_weight, arithmetic.norm(own.values()) / part.max_grad_norm if part.max_grad_norm else 0)
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
     # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
-    count = BUCKETS if type(optimizer).__module__.startswith("torch.optim.") else 1
+    count = BUCKETS if is_torchs(optimizer) else 1
     with seeded(part.updates, weights[0].device), arithmetic.updating(weights):
         for bucket in (weights[first::count] for first in range(count)):
             moved = {w: copies[w] for w in bucket if w in copies and (w in own or optimizer.state.get(w))}
@@ -54,7 +54,7 @@ def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> No
 
 def _needs_hooks(part: Part) -> bool:
     """Until an update has been made, nothing shows whether a hook only watches. One before the step seldom does."""
-    return part.needs_hooks_or_draws or bool(part.optimizer._optimizer_step_pre_hooks)
+    return part.needs_hooks_or_draws or any(hooks_of(part.optimizer)[::2])
 
 
 def _move_on_with_hooks(part: Part, copies: Copies, sums: Copies, total_weight: float) -> None:
@@ -74,10 +74,8 @@ def _move_on_with_hooks(part: Part, copies: Copies, sums: Copies, total_weight: 
 
 
 def _step_copies(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], copies: Copies) -> None:
-    groups = [group | {"params": [w for w in group["params"] if w in bucket]} for group in optimizer.param_groups]
-    state = {key: value for key, value in optimizer.state.items() if key in bucket or not torch.is_tensor(key)}
-    stand_ins = {id(weight): copies.get(weight, weight) for weight in bucket}
-    guesser = twin_on(optimizer, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
+    stand_ins = {id(weight): copies.get(weight, weight) for weight in checkpoint.parameters_of(optimizer)}
+    guesser = twin_on(optimizer, stand_ins, bucket)
     with arithmetic.common_betas(guesser):
         guesser.step()
 

@@ -14,6 +14,7 @@ from ..messages import Receipt
 from ..peer import Peer
 from . import recipe, usage
 from .batch import Gatherer, Pace
+from .joined import Optimizers, Schedulers, join
 from .part import Part
 from .replica import Replica
 from .wrapper import Wrapper
@@ -24,6 +25,7 @@ class Optimizer(Wrapper):
 
     Making one brings the model, the optimizer and the scheduler to the swarm's current step, and so does every `step`.
     The model's own weights count only if they are the run's first. `weight` is for a `step` that is given none.
+    The optimizer and the scheduler may each be a list, as of Muon for the matrices and AdamW for the rest.
     `max_grad_norm` clips the average. `settings` are anything else that all the run's trainers must agree on.
 
     With `global_batch`, `step` gathers gradients until the swarm's weights add up to about that. With `overlap_until`,
@@ -36,8 +38,8 @@ class Optimizer(Wrapper):
         self,
         peer: Peer,
         model: torch.nn.Module,
-        optimizer: torch.optim.Optimizer,
-        scheduler: torch.optim.lr_scheduler.LRScheduler | None = None,
+        optimizer: Optimizers,
+        scheduler: Schedulers = None,
         *,
         weight: float = 1.0,
         # Off by default, as it is in torch: it changes the updates. Set it if you would clip on one machine, against
@@ -53,6 +55,7 @@ class Optimizer(Wrapper):
         overlap_until: int = 0,
         settings: Mapping[str, object] | None = None,
     ) -> None:
+        optimizer, scheduler = join(optimizer, scheduler)
         super().__init__(peer, optimizer, scheduler, weight)
         if (run := peer.check_recipe()).stages > 1:
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
@@ -64,6 +67,7 @@ class Optimizer(Wrapper):
         if not global_batch and not run.values:  # a later edition may have one, but no other vector
             self.part.spare_blocks = usage.COPIES * Pace.FIGURES
         usage.fit_to_run(self.part, run, 0)
+        recipe.check_all_trained(self.part, run, 0)
         recipe.forget_if_set_anew(self.part, peer.status().id)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
         recipe.check(peer, recipe.describe(self.part, 0))

@@ -5,7 +5,6 @@ import hashlib
 import json
 import threading
 from collections.abc import Iterator
-from dataclasses import InitVar, dataclass
 from typing import IO, Any, Protocol
 
 import torch
@@ -14,6 +13,7 @@ from ..errors import Error
 from ..messages import Json
 from . import arithmetic, beginning, checkpoint, draws, factor, moves, norms, pretrained, rehearsal, setups, ties
 from .checkpoint import raw_bytes
+from .joined import Optimizers, Schedulers, hooks_of, join, members
 
 
 class Ends(torch.nn.Module):
@@ -37,23 +37,27 @@ class Stepper(Protocol):
     def step_scheduler(self) -> None: ...
 
 
-@dataclass
 class Part:
     """What one peer trains: a module, its optimizer, and any scheduler, which is then stepped with the optimizer.
 
+    Either may be a list, as of Muon for the matrices and AdamW for the rest.
     If the module is one stage of a `model`, pass that too: its tensors then have the model's names, in an export too.
     """
 
-    module: torch.nn.Module
-    optimizer: torch.optim.Optimizer
-    scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
-    model: InitVar[torch.nn.Module | None] = None  # it is not kept, so the other stages' memory can be freed
-
-    def __post_init__(self, model: torch.nn.Module | None) -> None:
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        optimizer: Optimizers,
+        scheduler: Schedulers = None,
+        model: torch.nn.Module | None = None,  # it is not kept, so the other stages' memory can be freed
+    ) -> None:
+        self.module = module
+        self.optimizer, self.scheduler = join(optimizer, scheduler)
         setups.refuse_shards(self.module)
         if model is not None:
             ties.refuse(self.module, model)
-        setups.level(self.optimizer, self.scheduler)
+        for member in members(self.optimizer):
+            setups.level(member, self.scheduler)
         self._plain = dict([*setups.plain_names(self.module), *([] if model is None else setups.plain_names(model))])
         in_model = {} if model is None else {id(tensor): name for name, tensor in _tensors(model)}
         self.model_names = (
@@ -64,8 +68,8 @@ class Part:
         optimized = [id(parameter) for parameter in checkpoint.parameters_of(self.optimizer)]
         self._in_model = {p: in_model[p] for p in optimized if p in in_model}  # the module lacks a criterion's
         own = {*map(id, self.module.parameters()), *optimized}
-        others = ties.kin_of(self.module) if model is None else model.named_parameters()
-        self.outsiders = ties.Outsiders((name, parameter) for name, parameter in others if id(parameter) not in own)
+        others = None if model is None else [(name, p) for name, p in model.named_parameters() if id(p) not in own]
+        self.outsiders = ties.Outsiders(others)
         self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
@@ -158,7 +162,7 @@ class Part:
 
     def hooks(self) -> list[int]:
         """Names the hooks of the optimizer's step."""
-        return [*self.optimizer._optimizer_step_pre_hooks, *self.optimizer._optimizer_step_post_hooks]
+        return [hook for hooks in hooks_of(self.optimizer) for hook in hooks]
 
     def norm(self) -> float:
         return arithmetic.norm(p.grad for p in self.parameters().values() if p.grad is not None)

@@ -488,7 +488,7 @@ def seeded(seed: int | None, device: torch.device) -> Iterator[None]:
             afterwards.enter_context(torch.random.fork_rng(devices, device_type=device.type))
             afterwards.callback(random.setstate, random.getstate())
             afterwards.callback(np.random.set_state, np.random.get_state())
-            torch.manual_seed(seed)
+            (torch.manual_seed if devices else torch.default_generator.manual_seed)(seed)  # the first seeds GPUs too
             random.seed(seed)
             np.random.seed(seed % 2**32)
         yield

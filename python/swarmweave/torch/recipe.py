@@ -19,8 +19,9 @@ import torch
 from ..errors import Error, WrongRecipe
 from ..messages import Json, Run
 from ..peer import Peer
-from . import rehearsal, setups, usage
+from . import rehearsal, setups, usage, vetting
 from .checkpoint import SWITCHES, parameters_of
+from .joined import identity, members, name_of, owned_groups
 from .part import Part, ends_of
 from .pretrained import WRAPPERS
 
@@ -41,9 +42,9 @@ MOST_LAYERS = 256  # the later ones mostly repeat these
 SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 
 # Training changes a rate, so an optimizer that is wrapped again is described as it was at first.
-_first_settings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Settings] = weakref.WeakKeyDictionary()
+_first_settings: weakref.WeakKeyDictionary[object, Settings] = weakref.WeakKeyDictionary()
 # The peer that each optimizer last trained with, its scheduler, and the settings that this left it with.
-_left: weakref.WeakKeyDictionary[torch.optim.Optimizer, tuple[str, Any, Settings]] = weakref.WeakKeyDictionary()
+_left: weakref.WeakKeyDictionary[object, tuple[str, Any, Settings]] = weakref.WeakKeyDictionary()
 # A refusal takes a peer out of its run for a moment, so one whose run has the older wording gives that first.
 _in_older_runs: weakref.WeakSet[Peer] = weakref.WeakSet()
 
@@ -71,12 +72,13 @@ def dials(part: Part) -> Dials:
 
 def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     """The recipe of a part. One whose state is never `saved` may keep anything in it."""
-    if part.optimizer not in _first_settings:
+    if (key := identity(part.optimizer)) not in _first_settings:
         _check_usable(part)
         if saved:
             rehearsal.check_state(part)
+            vetting.check(part)
             rehearsal.unread_rates(part)  # now, as every trainer has its optimizer as it was built
-        _first_settings[part.optimizer] = dict(_settings(part))
+        _first_settings[key] = dict(_settings(part))
     trained, tied = part.parameters(), _tied_names(part)
     bases = {name: base for name in part.weights() if (base := _unwrapped(part, name)) != name}
     for name, saved_as in _names_in_pefts_file(part).items():  # these come before the base model's
@@ -95,7 +97,7 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         for name, weight in part.weights().items()
     ]
     others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
-    settings = _first_settings[part.optimizer] | {name: _text(v) for name, v in others.items() if v is not None}
+    settings = _first_settings[key] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
     described |= {"overlap": True} if part.overlaps else {}
     return described | {"ring": ends_of(part.module) is not None, "implied": setups.implied(settings)}
@@ -153,17 +155,18 @@ def _names_in_pefts_file(part: Part) -> dict[str, str]:
 
 
 def note_left(part: Part, peer_id: str, settled: Dials) -> None:
-    _left[part.optimizer] = peer_id, part.scheduler and weakref.ref(part.scheduler), settled.settings
+    scheduler = part.scheduler and weakref.ref(identity(part.scheduler))
+    _left[identity(part.optimizer)] = peer_id, scheduler, settled.settings
 
 
 def forget_if_set_anew(part: Part, peer_id: str) -> bool:
     """What a script has set since another peer's run is the beginning of this one's. Returns whether it has set any."""
-    if not (left := _left.get(part.optimizer)) or left[0] == peer_id:
+    if not (left := _left.get(key := identity(part.optimizer))) or left[0] == peer_id:
         return False
-    if (left[1] and left[1]()) is part.scheduler and left[2] == dials(part).settings:
+    if (left[1] and left[1]()) is (part.scheduler and identity(part.scheduler)) and left[2] == dials(part).settings:
         return False
-    del _left[part.optimizer]
-    _first_settings.pop(part.optimizer, None)
+    del _left[key]
+    _first_settings.pop(key, None)
     part.beginning().note_settings(part.optimizer, part.scheduler)
     return True
 
@@ -180,9 +183,22 @@ def describe_changed(part: Part, stage: int, settled: Dials, inner: Part | None 
     return described | {"settings": described["settings"] | changed}
 
 
+def check_all_trained(part: Part, run: Run, stage: int) -> None:
+    """Raises before a stage's first recipe has a weight as frozen, for good, which the script may mean to train."""
+    if run.extra_values[stage]:
+        return
+    trained = part.parameters()
+    if idle := [name for name, w in part.weights().items() if w.requires_grad and name not in trained]:
+        raise Error(
+            f"{len(idle)} weights such as {idle[0]} get gradients, but {name_of(part.optimizer)} has none of them, so "
+            "the run would never train them. If another optimizer does, give the wrapper both in a list, as in "
+            "[muon, adamw]. Or else freeze them, with requires_grad_(False)"
+        )
+
+
 def _check_usable(part: Part) -> None:
     """Declines what would fail in its first step. By then it would be the run's recipe for good."""
-    for stepper in filter(None, [part.optimizer, part.scheduler]):
+    for stepper in [*members(part.optimizer), *members(part.scheduler)]:
         arguments = list(inspect.signature(type(stepper).step).parameters.values())[1:]
         if needed := [a.name for a in arguments if a.default is a.empty and a.kind is a.POSITIONAL_OR_KEYWORD]:
             raise Error(
@@ -190,12 +206,16 @@ def _check_usable(part: Part) -> None:
                 "alone, so that every peer takes the same one: choose a class that needs nothing else"
             )
     if len({*map(id, listed := parameters_of(part.optimizer))}) < len(listed):  # kernels differ in what they make of it
-        raise Error("the optimizer lists a weight twice, and would step it twice: give it dict.fromkeys(parameters)")
-    if not {"state", "param_groups"} <= part.optimizer.state_dict().keys():
         raise Error(
-            f'the state_dict of {type(part.optimizer).__name__} lacks torch\'s "state" and "param_groups", so it '
-            "cannot be saved under the weights' names: choose a class that has them"
+            "the optimizer lists a weight twice, and would step it twice: give it dict.fromkeys(parameters), and give "
+            "each of several optimizers weights of its own"
         )
+    for member in members(part.optimizer):
+        if not {"state", "param_groups"} <= member.state_dict().keys():
+            raise Error(
+                f'the state_dict of {name_of(member)} lacks torch\'s "state" and "param_groups", so it cannot be saved '
+                "under the weights' names: choose a class that has them"
+            )
     observers = [module for module in part.module.modules() if type(module).__module__.startswith("torch.ao.")]
     unsized = {id(buffer) for module in observers for buffer in module.buffers() if not buffer.numel()}
     for name, weight in part.weights().items():
@@ -203,7 +223,7 @@ def _check_usable(part: Part) -> None:
             raise Error(f"{name} is sparse, and a state is not: make it dense, or a buffer with persistent=False")
         if id(weight) in unsized:
             raise Error(f"{name} has yet to get its shape: run one batch through the model before you wrap it")
-    if isinstance(part.optimizer, torch.optim.SparseAdam):
+    if any(isinstance(member, torch.optim.SparseAdam) for member in members(part.optimizer)):
         raise Error("SparseAdam needs sparse gradients, but an average is dense: use Adam, and sparse=False")
     sparse = {id(m.weight) for m in part.module.modules() if isinstance(m, EMBEDDINGS) and m.sparse}
     for name, parameter in part.parameters().items():
@@ -214,13 +234,14 @@ def _check_usable(part: Part) -> None:
 
 
 def _settings(part: Part) -> Iterator[tuple[str, str]]:
-    yield "optimizer", type(part.optimizer).__name__
+    owners = [name_of(owner) for owner, _ in owned_groups(part.optimizer)]
+    yield "optimizer", "+".join(owners) if len(members(part.optimizer)) > 1 else name_of(part.optimizer)
     yield from groups(part)
     if len(part.optimizer.param_groups) > 1:
         names = {id(weight): name for name, weight in part.weights().items()}
         for index, group in enumerate(part.optimizer.param_groups):
-            members = hashlib.sha256(repr([names[id(p)] for p in group["params"]]).encode()).hexdigest()[:8]
-            yield f"optimizer.{index}.params", f"{len(group['params'])} tensors ({members})"
+            digest = hashlib.sha256(repr([names[id(p)] for p in group["params"]]).encode()).hexdigest()[:8]
+            yield f"optimizer.{index}.params", f"{len(group['params'])} tensors ({digest})"
     if part.scheduler:
         yield from _scheduler("scheduler", part.scheduler)
     if part.config is not None:

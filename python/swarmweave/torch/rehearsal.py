@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import copy
+import inspect
 import math
 import os
 import warnings
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -19,6 +19,7 @@ from torch.utils._pytree import tree_leaves
 from ..errors import Error
 from . import arithmetic, checkpoint
 from .factor import masters
+from .joined import Joined, identity, is_torchs, members, name_of
 from .undo import note_draws
 
 if TYPE_CHECKING:
@@ -31,20 +32,22 @@ LARGE = 4096
 RATE, LEAST_SHARE = 2.0**-6, 0.05
 SHIFT = 2.0**-4
 
-_unread: weakref.WeakKeyDictionary[torch.optim.Optimizer, set[int]] = weakref.WeakKeyDictionary()
+Choice = Callable[[list[torch.Tensor]], list[torch.Tensor]]  # of the weights of a group that a copy steps
+
+_unread: weakref.WeakKeyDictionary[object, set[int]] = weakref.WeakKeyDictionary()
 
 
 def twin(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
     """Copies an optimizer, but not its parameters, nor its hooks, nor the `step` that a scheduler has wrapped."""
-    return twin_on(optimizer, {id(parameter): parameter for parameter in checkpoint.parameters_of(optimizer)})
+    weights = checkpoint.parameters_of(optimizer)
+    return twin_on(optimizer, {id(weight): weight for weight in weights}, set(weights))
 
 
 def check_state(part: Part) -> None:
     """Raises if the state cannot be saved, now or after a step. It steps a copy of each group's smallest tensors."""
     with Path(os.devnull).open("wb") as nowhere:
         part.save(nowhere)
-        steppers = filter(None, [part.optimizer, part.scheduler])
-        if all(type(stepper).__module__.startswith("torch.") for stepper in steppers):
+        if is_torchs(part.optimizer) and is_torchs(part.scheduler):
             return
         rehearsed = None
         # One that cannot be copied, or that needs all its tensors, shows nothing here.
@@ -60,7 +63,7 @@ def _check_plain(optimizer: torch.optim.Optimizer) -> None:
     tensors = filter(torch.is_tensor, tree_leaves(list(optimizer.state.values())))
     if kinds := {type(tensor) for tensor in tensors} - {torch.Tensor, torch.nn.Parameter}:
         raise Error(
-            f"{type(optimizer).__name__} keeps its state in a {kinds.pop().__name__}, whose values cannot be saved or "
+            f"{name_of(optimizer)} keeps its state in a {kinds.pop().__name__}, whose values cannot be saved or "
             "compared: choose a class whose state is plain tensors, such as Adafactor if memory is short"
         )
 
@@ -72,7 +75,7 @@ def check_first_state(part: Part) -> None:
         return
     if (missed := missed_state(part)) in keys:
         raise Error(
-            f'{type(part.optimizer).__name__} needs the "{missed}" that it was built with, but beside the '
+            f'{name_of(part.optimizer)} needs the "{missed}" that it was built with, but beside the '
             "organiser's weights a state can begin only as constants and copies of them: wrap a new optimizer, "
             "and have it make any other values in its first step, from a seed that is the same for all"
         )
@@ -90,32 +93,48 @@ def missed_state(part: Part) -> object:
 
 def unread_rates(part: Part) -> set[int]:
     """Finds the groups whose update does not follow their rate. It uses values that are the same for every trainer."""
-    if part.optimizer not in _unread:
+    if (key := identity(part.optimizer)) not in _unread:
         found: set[int] = set()
-        if not type(part.optimizer).__module__.startswith("torch."):
+        if not is_torchs(part.optimizer):
             with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-                for index, (whole, less) in enumerate(zip(_changes(part, 1), _changes(part, 0.25), strict=True)):
+                changes = (_changes(part, smallest, factor) for factor in (1, 0.25))
+                for index, (whole, less) in enumerate(zip(*changes, strict=True)):
                     if arithmetic.norm(map(torch.sub, whole, less)) < LEAST_SHARE * arithmetic.norm(whole):
                         found.add(index)
-        _unread[part.optimizer] = found
-    return _unread[part.optimizer]
+        _unread[key] = found
+    return _unread[key]
 
 
 def now_unread_rates(part: Part) -> set[int]:
-    """Adds the groups whose rate makes no difference at all to the next step. A NaN is lost in no rounding."""
-    found = set(unread_rates(part))
-    if not type(part.optimizer).__module__.startswith("torch."):
-        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
-            changes = (_changes(part, factor, 0) for factor in (1, 0.25, math.nan))
-            for index, (whole, less, spoilt) in enumerate(zip(*changes, strict=True)):
-                if arithmetic.norm(whole) and all(map(torch.equal, whole * 2, less + spoilt)):
-                    found.add(index)
-    return found
+    """Adds the groups whose rate makes no difference at all to the next step. Raises if no rehearsal can tell."""
+    if is_torchs(part.optimizer):
+        return set()
+    with warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
+        with contextlib.suppress(Exception):  # it may need all its tensors
+            return unread_rates(part) | _without_effect(part, smallest)
+        try:
+            return unread_rates(part) | _without_effect(part, list)
+        except Exception as error:
+            raise Error(
+                f"the organiser has set a factor on the rate, but a copy of {name_of(part.optimizer)} cannot step "
+                f"({error!r}), so nothing shows that the factor would reach its update: keep only what copy.deepcopy "
+                "takes in the attributes of the optimizer and its scheduler, and start the script again"
+            ) from error
+
+
+def _without_effect(part: Part, choose: Choice) -> set[int]:
+    """A NaN is lost in no rounding."""
+    changes = (_changes(part, choose, factor, 0) for factor in (1, 0.25, math.nan))
+    return {
+        index
+        for index, (whole, less, spoilt) in enumerate(zip(*changes, strict=True))
+        if arithmetic.norm(whole) and all(map(torch.equal, whole * 2, less + spoilt))
+    }
 
 
 def undoes_changes(part: Part) -> bool:
     """Whether a step takes back what was done to the weights, and to their copies in its state, since the last one."""
-    if not type(part.optimizer).__module__.startswith("torch."):
+    if not is_torchs(part.optimizer):
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
             pairs = zip(_after_shift(part, SHIFT), _after_shift(part, 0), strict=True)
             return any((shifted - plain).abs().mean() < LEAST_SHARE * SHIFT for shifted, plain in pairs)
@@ -123,7 +142,7 @@ def undoes_changes(part: Part) -> bool:
 
 
 def _after_shift(part: Part, shift: float) -> list[torch.Tensor]:
-    weights, optimizer, _ = _small_copy(part)
+    weights, optimizer, _ = small_copy(part)
     for step in range(STEPS + 1):
         for weight in weights.values():
             weight.grad = torch.empty_like(weight).copy_(_pattern(weight, step + 1))
@@ -143,9 +162,9 @@ def _drawing_nothing(part: Part) -> Iterator[None]:
         undo()
 
 
-def _changes(part: Part, factor: float, steps: int = STEPS) -> list[list[torch.Tensor]]:
+def _changes(part: Part, choose: Choice, factor: float, steps: int = STEPS) -> list[list[torch.Tensor]]:
     """How each group moves in a step at `factor` times its rate, after some `steps` at the whole rate."""
-    weights, optimizer, _ = _small_copy(part)
+    weights, optimizer, _ = small_copy(part, choose)
     groups = optimizer.param_groups
     for weight in weights.values():
         weight.detach().copy_(_pattern(weight, 0) / 16)
@@ -167,7 +186,7 @@ def _pattern(like: torch.Tensor, index: int) -> torch.Tensor:
 
 
 def _rehearse(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
-    weights, optimizer, scheduler = _small_copy(part)
+    weights, optimizer, scheduler = small_copy(part)
     for _ in range(STEPS):
         for weight in weights.values():
             weight.grad = torch.ones_like(weight)
@@ -177,26 +196,47 @@ def _rehearse(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, An
     return weights, optimizer, scheduler
 
 
-def _small_copy(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
-    names, original = {id(weight): name for name, weight in part.parameters().items()}, part.optimizer
+def smallest(weights: list[torch.Tensor]) -> list[torch.Tensor]:
+    """One of each kind that an optimizer may treat in a way of its own."""
+    by_size = sorted(weights, key=torch.numel, reverse=True)
+    return list({(weight.dim(), weight.numel() >= LARGE): weight for weight in by_size}.values())
+
+
+def small_copy(part: Part, choose: Choice = smallest) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
+    names = {id(weight): name for name, weight in part.parameters().items()}
     stand_ins: dict[int, Any] = {id(weight): weight.new_empty(0) for weight in part.weights().values()}
-    weights: checkpoint.Tensors = {}
-    groups = []
-    for group in original.param_groups:
-        by_size = sorted((p for p in group["params"] if id(p) in names), key=torch.numel, reverse=True)
-        smallest = list({(parameter.dim(), parameter.numel() >= LARGE): parameter for parameter in by_size}.values())
-        groups.append(group | {"params": smallest})
-        for parameter in smallest:
-            weights[names[id(parameter)]] = stand_ins[id(parameter)] = torch.nn.Parameter(parameter.detach().clone())
-    state = {p: original.state[p] for group in groups for p in group["params"] if p in original.state}
-    state |= {key: value for key, value in original.state.items() if not torch.is_tensor(key)}
-    optimizer = twin_on(original, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
-    scheduler = copy.deepcopy(part.scheduler, stand_ins | {id(original): optimizer})
-    return weights, optimizer, scheduler
+    groups = part.optimizer.param_groups
+    chosen = [weight for group in groups for weight in choose([w for w in group["params"] if id(w) in names])]
+    weights: checkpoint.Tensors = {names[id(w)]: torch.nn.Parameter(w.detach().clone()) for w in chosen}
+    stand_ins |= {id(weight): weights[names[id(weight)]] for weight in chosen}
+    optimizer = twin_on(part.optimizer, stand_ins, set(chosen))
+    # A schedule may be a method of the model or its trainer, which would be copied with it.
+    stand_ins |= {id(method): method for method in _lambdas(part.scheduler) if inspect.ismethod(method)}
+    return weights, optimizer, copy.deepcopy(part.scheduler, stand_ins)
 
 
-def twin_on(optimizer: torch.optim.Optimizer, in_place: dict[int, Any], **others: Any) -> torch.optim.Optimizer:
+def _lambdas(scheduler: Any) -> list[Any]:
+    inner = [function for each in getattr(scheduler, "_schedulers", ()) for function in _lambdas(each)]
+    return [*getattr(scheduler, "lr_lambdas", ()), *inner]
+
+
+def twin_on(
+    optimizer: torch.optim.Optimizer, copies: dict[int, Any], kept: Collection[torch.Tensor]
+) -> torch.optim.Optimizer:
+    """Copies an optimizer for the `kept` weights alone. `copies` has each weight's stand-in by id, and gains the rest.
+
+    What it shares with an optimizer inside it, such as its groups, stays shared between the copies.
+    """
+    if isinstance(optimizer, Joined):
+        copies[id(optimizer)] = joined = Joined(*(twin_on(member, copies, kept) for member in members(optimizer)))
+        return joined
+    left_out = [weight for weight in checkpoint.parameters_of(optimizer) if weight not in kept]
+    copies |= {id(state): {} for weight in left_out if (state := optimizer.state.get(weight))}
+    for group in optimizer.param_groups:
+        copies[id(group["params"])] = [copies[id(weight)] for weight in group["params"] if weight in kept]
+    copies[id(optimizer)] = copied = object.__new__(type(optimizer))
     own = {name: value for name, value in vars(optimizer).items() if name != "step" and not name.endswith("_hooks")}
-    copied = object.__new__(type(optimizer))
-    copied.__setstate__(copy.deepcopy(own | others, in_place))
+    copied.__setstate__(copy.deepcopy(own, copies))
+    for weight in left_out:
+        copied.state.pop(copies[id(weight)], None)
     return copied

@@ -54,7 +54,7 @@ def of(kinds: Kinds, arithmetic: str | None) -> list[Json]:
     return [
         {
             "name": name,
-            "tolerance": _tolerance(tensors, None if name == "lr" else arithmetic),
+            "tolerance": tolerance(name, tensors, arithmetic),
             "values": np.nan_to_num(project(tensors), nan=LARGEST).clip(-LARGEST, LARGEST).tolist(),
         }
         for name, tensors in kinds.items()
@@ -72,9 +72,10 @@ def as_tensors(values: list[Any]) -> list[torch.Tensor]:
     return [*tensors, torch.tensor(numbers, dtype=torch.float64)] if numbers else tensors
 
 
-def _tolerance(tensors: list[torch.Tensor], arithmetic: str | None) -> float:
+def tolerance(kind: str, tensors: list[torch.Tensor], arithmetic: str | None) -> float:
     types = {tensor.dtype for tensor in tensors}
-    if arithmetic and any(tensor.dim() for tensor in tensors):  # counters stay exact, and so show a skipped step
+    # Rates and counters stay exact, and so show a skipped step.
+    if arithmetic and kind != "lr" and any(tensor.dim() for tensor in tensors):
         types.add(getattr(torch, arithmetic))
     return max(TOLERANCES.get(dtype, COARSE_TOLERANCE) for dtype in types)
 

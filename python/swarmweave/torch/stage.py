@@ -91,6 +91,7 @@ class Stage:
         def describe(stage: int, owners: ties.Owners) -> Json:
             with ties.watching() as places:
                 part = build_part(stage)
+            recipe.check_all_trained(part, run, stage)
             owners.add(stage, part.module, part.parameters(), places)
             owners.add_names(stage, part.model_names & part.parameters().keys())
             return recipe.describe(part, stage)
@@ -99,11 +100,10 @@ class Stage:
         self._unfit_steps = self._full_steps = self._refused_steps = 0
 
         def watched_loss(output: Any, labels: torch.Tensor) -> Any:
-            with self.part.outsiders.watching():
+            own = [*self.part.module.parameters(), *parameters_of(self.part.optimizer)]
+            with self.part.outsiders.watching(own):
                 value = loss(output, labels)
-            own = itertools.chain(self.part.module.parameters(), parameters_of(self.part.optimizer))
             ties.refuse_untrained(value, output, own)
-            self.part.outsiders.clear()
             return value
 
         self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch)

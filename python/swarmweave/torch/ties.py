@@ -4,8 +4,7 @@ import collections
 import contextlib
 import itertools
 import threading
-import weakref
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -19,12 +18,8 @@ ADVICE = "give the first stage both, with swarmweave.torch.Ends, or use swarmwea
 
 # Where each module was first put: its parent, and its name there. That is known even once a cut has taken it out.
 Places = dict[torch.nn.Module, tuple[torch.nn.Module, str]]
-Family = weakref.WeakValueDictionary[int, torch.nn.Module]
 
 _watched = threading.local()
-# By id, the layers that each was put together with. They outlast the model, which a script may drop once it is cut.
-_families: dict[int, Family] = {}
-_joining = threading.RLock()
 
 
 def refuse(stage: torch.nn.Module, model: torch.nn.Module) -> None:
@@ -50,35 +45,26 @@ def watching() -> Iterator[Places]:
         del _watched.places
 
 
-def kin_of(stage: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
-    """Lists the weights of the model that a stage was cut from, as far as they are still there."""
-    with _joining:
-        families = {id(family): family for layer in stage.modules() if (family := _families.get(id(layer)))}
-        layers = [layer for family in families.values() for layer in family.values()]
-    for layer in layers:
-        for name, weight in layer.named_parameters(recurse=False):
-            yield f"the {name} {list(weight.shape)} of one of the model's {type(layer).__name__} layers", weight
-
-
 class Outsiders(TorchFunctionMode):
-    """Refuses a loss that computes with a weight of the model that its stage lacks, which no load would ever reach."""
+    """Refuses a loss that computes with a weight of the model that its stage lacks, which no load would ever reach.
 
-    def __init__(self, weights: Iterable[tuple[str, torch.Tensor]]) -> None:
+    `weights` are the model's outside the stage. With no model given, they are None, and any weight may be one.
+    """
+
+    def __init__(self, weights: Iterable[tuple[str, torch.Tensor]] | None) -> None:
         super().__init__()
-        self._names = WeakIdKeyDictionary({weight: name for name, weight in weights})
+        self._names = WeakIdKeyDictionary({weight: name for name, weight in weights or ()})
+        self._has_no_model = weights is None
 
     @contextlib.contextmanager
-    def watching(self) -> Iterator[None]:
+    def watching(self, own: Iterable[torch.Tensor]) -> Iterator[None]:
+        self._own = set(map(id, own))
         self._traced: list[torch.Tensor] = []  # the compiler can note a weight, but cannot look it up
-        with self if self._names else contextlib.nullcontext():
+        with self if self._names or self._has_no_model else contextlib.nullcontext():
             yield
         while self._traced:
-            if name := self._names.get(self._traced.pop()):
+            if name := self._name_of(self._traced.pop()):
                 raise _lacking(name)
-
-    def clear(self) -> None:
-        """One loss is enough to watch."""
-        self._names.clear()
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = func(*args, **(kwargs or {}))
@@ -86,11 +72,24 @@ class Outsiders(TorchFunctionMode):
             if torch.compiler.is_compiling():
                 if isinstance(weight, torch.nn.Parameter):
                     self._traced.append(weight)
-            elif torch.is_tensor(weight) and (name := self._names.get(weight)):
+            elif torch.is_tensor(weight) and (name := self._name_of(weight)):
                 if not torch._C._is_alias_of(result, weight):  # type: ignore[attr-defined]
                     raise _lacking(name)
                 self._names[result] = name  # a view may yet be asked only for its type
         return result
+
+    def _name_of(self, weight: torch.Tensor) -> str | None:
+        if self._has_no_model and isinstance(weight, torch.nn.Parameter) and id(weight) not in self._own:
+            return f"a weight {list(weight.shape)}"
+        name: str | None = self._names.get(weight)
+        return name
+
+
+def _lacking(name: str) -> Error:
+    return Error(
+        f"the loss uses {name}, which this stage lacks: give it to its optimizer. If it is a teacher's, pass the "
+        "stage's own module as Part(model=...), or in a new run the whole student"
+    )
 
 
 def refuse_untrained(loss: Any, output: Any, own: Iterable[torch.Tensor]) -> None:
@@ -111,13 +110,6 @@ def refuse_untrained(loss: Any, output: Any, own: Iterable[torch.Tensor]) -> Non
 
 def _origins(tensors: Any) -> list[Any]:
     return [tensor.grad_fn for tensor in tree_leaves(tensors) if torch.is_tensor(tensor)]
-
-
-def _lacking(name: str) -> Error:
-    return Error(
-        f"the loss uses {name}, which this stage lacks: give it to its optimizer. If it is a teacher's, pass the "
-        "stage's own module as Part(model=...), or in a new run the whole student"
-    )
 
 
 def _read_by(function: str, args: Any, kwargs: Any) -> list[Any]:
@@ -192,32 +184,9 @@ def _path(module: torch.nn.Module, name: str, places: Places) -> str:
 
 
 def _note(parent: torch.nn.Module, name: str, child: torch.nn.Module | None) -> None:
-    if child is None or torch.compiler.is_compiling():
-        return
-    if hasattr(_watched, "places"):
+    if child is not None and not torch.compiler.is_compiling() and hasattr(_watched, "places"):
         _watched.places.setdefault(child, (parent, name))
-    own = vars(child)  # which is empty if it is yet to be unpickled
-    if own.get("_parameters") or own.get("_modules") or isinstance(child, Sized):  # two models may share an activation
-        with _joining:
-            smaller, larger = sorted(map(_family, (parent, child)), key=len)
-            for key, layer in [] if smaller is larger else smaller.items():
-                _families[key], larger[key] = larger, layer
 
 
-def _family(layer: torch.nn.Module) -> Family:
-    if id(layer) not in _families:
-        _families[id(layer)] = Family({id(layer): layer})
-        weakref.finalize(layer, _families.pop, id(layer))
-    return _families[id(layer)]
-
-
-def _restore(self: torch.nn.Module, state: Any, plain: Any = torch.nn.Module.__setstate__) -> None:
-    plain(self, state)
-    for name, child in vars(self).get("_modules", {}).items():
-        _note(self, name, child)
-
-
-# No hook is told of a module that is copied or unpickled. torch's compiler learns of those in this way too.
-torch.nn.Module.__setstate__ = _restore  # type: ignore[method-assign]
 # It stays, since torch's table of hooks must not change while another thread builds a module.
 torch.nn.modules.module.register_module_module_registration_hook(_note)

@@ -15,6 +15,7 @@ from torch.utils._pytree import tree_leaves
 from ..errors import Error
 from . import checkpoint, sketch
 from .fingerprint import Sums, fingerprint, hashed, sums
+from .joined import hooks_of, members, name_of
 from .part import Part
 from .undo import Undo, note_draws
 
@@ -130,7 +131,7 @@ class Twice:
                 plain_step()
 
         def outcome() -> tuple[list[Sums], object]:
-            rest = fingerprint(part.updated_buffers().values()), _settings(part.optimizer)
+            rest = fingerprint(part.updated_buffers().values()), settings(part.optimizer)
             states = list(map(sums, state_of(part, self._buckets)))
             return states, (hashed(states), rest)
 
@@ -142,7 +143,8 @@ class Twice:
             return outcome()[1] == first[1]
 
         if not part.needs_hooks_or_draws:
-            with _without_hooks(part.optimizer):
+            # The step may need its hooks.
+            with contextlib.suppress(*([Exception] if part.hooks() else [])), without_hooks(part.optimizer):
                 plain_step()
         undo_draws = note_draws(devices)
         if part.needs_hooks_or_draws:
@@ -159,13 +161,13 @@ class Twice:
         for prepare in (lambda: None), _undo_of_schedule(self._part):
             prepare()
             self._part.step_scheduler()
-            outcomes.append(_settings(optimizer))
+            outcomes.append(settings(optimizer))
         self._numbers_agree &= outcomes[0] == outcomes[1]
 
 
 def _undo_of_schedule(part: Part) -> Undo:
-    groups = part.optimizer.param_groups
-    return Undo([part.scheduler, *groups], but=[part.optimizer, *(group["params"] for group in groups)])
+    groups, optimizers = part.optimizer.param_groups, [part.optimizer, *members(part.optimizer)]
+    return Undo([part.scheduler, *groups], but=[*optimizers, *(group["params"] for group in groups)])
 
 
 def rehearse_schedule(part: Part) -> None:
@@ -184,26 +186,30 @@ def rehearse_schedule(part: Part) -> None:
             part.step_scheduler()
         except Exception as error:
             raise Error(
-                f"{type(part.scheduler).__name__} cannot follow update {part.updates + 1} ({error}), so nothing is "
+                f"{name_of(part.scheduler)} cannot follow update {part.updates + 1} ({error}), so nothing is "
                 "handed in: end the loop with the schedule, or change the run to an edition with a longer one"
             ) from error
 
 
-def _settings(optimizer: torch.optim.Optimizer) -> bytes:
-    values = [value for group in optimizer.param_groups for key, value in group.items() if key != "params"]
+def settings(optimizer: torch.optim.Optimizer) -> bytes:
+    values = [group[key] for group in optimizer.param_groups for key in sorted(group.keys() - {"params"}, key=str)]
     return fingerprint(sketch.as_tensors(tree_leaves(values)))
 
 
 def _hooks(optimizer: torch.optim.Optimizer) -> list[dict[int, Any]]:
     everybodys = sys.modules["torch.optim.optimizer"]
-    own: list[Any] = [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
-    return [*own, everybodys._global_optimizer_pre_hooks, everybodys._global_optimizer_post_hooks]
+    return [*hooks_of(optimizer), everybodys._global_optimizer_pre_hooks, everybodys._global_optimizer_post_hooks]
+
+
+def has_own_step(optimizer: torch.optim.Optimizer) -> bool:
+    """A scheduler wraps a class's step and changes nothing. A script may wrap it too."""
+    steps = ((vars(each).get("step"), type(each).step) for each in {optimizer, *members(optimizer)})
+    return all(step is None or getattr(step, "__wrapped__", None) is own for step, own in steps)
 
 
 def _is_per_tensor(optimizer: torch.optim.Optimizer) -> bool:
-    step = vars(optimizer).get("step")  # a scheduler wraps it, and so may a script
-    is_own_step = step is None or getattr(step, "__wrapped__", None) is type(optimizer).step
-    return type(optimizer) in PER_TENSOR and is_own_step and not any(_hooks(optimizer))
+    is_known = all(type(member) in PER_TENSOR for member in members(optimizer))
+    return is_known and has_own_step(optimizer) and not any(_hooks(optimizer))
 
 
 @contextlib.contextmanager
@@ -217,10 +223,9 @@ def _only(optimizer: torch.optim.Optimizer, bucket: Bucket) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _without_hooks(optimizer: torch.optim.Optimizer) -> Iterator[None]:
+def without_hooks(optimizer: torch.optim.Optimizer) -> Iterator[None]:
     with contextlib.ExitStack() as afterwards:
-        for hooks in filter(None, _hooks(optimizer)[:2]):
+        for hooks in filter(None, hooks_of(optimizer)):
             afterwards.callback(hooks.update, dict(hooks))
-            afterwards.enter_context(contextlib.suppress(Exception))  # the step may need them
             hooks.clear()
         yield

@@ -12,6 +12,7 @@ from ..messages import Receipt
 from ..peer import Peer
 from . import setups
 from .checkpoint import parameters_of
+from .joined import members
 from .replica import LATE_HOOK
 
 NO_LOSS = (
@@ -34,7 +35,7 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
         weight: float,
     ) -> None:
         # The base class is not initialised: its groups, state and hooks are the wrapped optimizer's.
-        if hasattr(optimizer, "gradient_state"):
+        if any(hasattr(member, "gradient_state") for member in members(optimizer)):
             raise Error("wrap the optimizer first, and give the wrapper to accelerator.prepare")
         self._peer, self._wrapped, self.weight = peer, optimizer, weight
         self.scheduler = scheduler and Schedule(self, scheduler)
