@@ -23,7 +23,7 @@ A stream's batches depend only on its seed and epoch. Each mark has the count an
 ## What it shows
 
 Of the 100 cases in `test_restarts.py`, 82 passed unchanged without the imitation, those with restored loaders among them. One marked case passed too.
-Ten were streams outside the rule, and one changed its batch size: all were refused. The other seven used the old interface, or the exact numbers after a hook's seed.
+Nine were streams outside the rule, and one changed its batch size: all were refused. The other seven used the old interface, or the exact numbers after a hook's seed.
 
 ## Older marks
 
