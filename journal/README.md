@@ -249,6 +249,9 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 
 ## Five rules for the last losses and wrong answers
 
+- [The scores of goodput](510-the-scores-of-goodput.md)
+- [What a joiner pays](511-what-a-joiner-pays.md)
+- [The test of the bad volunteers](512-the-bad-volunteers-test.md)
 - [A run's terms](540-a-runs-terms.md)
 - [The archive is a witness, and what no witness can do](541-the-archive-is-a-witness.md)
 - [Sign the bytes that are sent, and forge no heartbeat](542-bytes-that-are-signed.md)
