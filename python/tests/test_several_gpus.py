@@ -68,7 +68,8 @@ def read_own_output(peer, index):
 def hear_events(peer, index):
     peer.wait_for(1)
     with peer.packed({"values": torch.full([4], [torch.nan, 1][index])}, 1) as values:
-        reply = peer.client.call("average", events=(events := []), step=1, **values)
+        reply = peer.client.call("average", events=(events := []), step=1, names=[f"gpu {index}"], **values)
+    assert reply["counted"] == ["gpu 1"]
     return [line.get("given") == line["hand_in"] for line in [*events, reply] if "hand_in" in line]
 
 
