@@ -20,7 +20,7 @@ A member with room for 2.3 bits used to send some chunks in 3 and the rest in 2.
 | A busy peer's cores | 0.16 | 0.20 |
 
 Of 512 simulated seeds with a target, in five stories, all passed before and 511 after. In `states` 5800005 a new leader lets a member back in past the deadline, which has nothing to do with its bits.
-The `gigabytes` story now has chunks of 1,024 values, as a rate's head would outweigh a single block. Its first seed has a median round of 175 s for the target of 180, and a noise of at most 0.046.
+The `gigabytes` story now has chunks of 1,024 values, as a rate's head would outweigh a single block. Its first seed has a median round of 175 s for the target of 180, and a noise of at most 0.046, against 174 s and 0.055 before.
 
 ## What it costs
 

@@ -259,5 +259,11 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Trying an optimizer before it is the run's](571-trying-an-optimizer.md)
 - [Several optimizers as one state](572-several-optimizers.md)
 - [Three blind spots of the wrappers](573-what-a-wrapper-cannot-see.md)
+- [A trainer says what it has](580-a-trainer-says-what-it-has.md)
+- [Only checked bytes reach a trainer](581-checked-bytes.md)
+- [Inputs have names](582-inputs-have-names.md)
+- [Only the published code trains](583-only-the-published-code.md)
+- [One coder for a target and for a bound on the noise](584-one-coder.md)
+- [A safe member cannot be promised beside a bound on the noise](585-a-safe-member-and-the-noise.md)
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)

@@ -18,7 +18,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
 - [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
 - [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
-- [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
@@ -28,10 +27,8 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
 - [Without an archive, the first weights leave with their maker](no-archive-keeps-the-first-weights.md)
-- [A bound on the noise drops a dead member whose parts had arrived](noise-drops-a-safe-member.md)
 - [In a pipeline, one GPU's NaN spoils its machine's work](one-gpus-nan-spoils-a-pipelines-machine.md)
 - [One invite makes many keys](one-invite-makes-many-keys.md)
-- [Volunteers with another loss train along unnoticed](other-code-trains-along.md)
 - [Rounds end late beside slow joiners, and on an overloaded machine](rounds-end-late-without-a-fault.md)
 - [Two trainers that end unannounced, and then differ, leave no last checkpoint](unsaid-ends-leave-no-last-checkpoint.md)
 - [Some of the simulator's seeds with editions still fail](seeds-with-editions-that-still-fail.md)
@@ -44,12 +41,8 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
-- [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
-- [A trainer that checks no `result_sum` can read a damaged result](an-unchecked-result-can-be-damaged.md)
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
-- [After a move there and back, values that name no stage counted in the wrong one](a-move-there-and-back-goes-unnoticed.md)
 - [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
-- [`counted` can be wrong after an interrupted call](an-interrupted-hand-in-seems-not-to-count.md)
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
 - [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
@@ -213,6 +206,11 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: wrong answers
 
+- [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
+- [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
+- [A trainer that checks no `result_sum` can read a damaged result](an-unchecked-result-can-be-damaged.md)
+- [After a move there and back, values that name no stage counted in the wrong one](a-move-there-and-back-goes-unnoticed.md)
+- [`counted` can be wrong after an interrupted call](an-interrupted-hand-in-seems-not-to-count.md)
 - [A restart brought back a state that had been given up as wrong](a-restart-brings-a-wrong-save-back.md)
 - [In Lightning, a batch whose shape fits two counts could weigh by the wrong one](a-batchs-shape-has-two-counts.md)
 - [Two configurations were equal if they differed only in an enum, a set, a type or an object](a-configs-objects-compare-equal.md)
@@ -1012,6 +1010,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Refuted, or with no possible fix
 
+- [A bound on the noise drops a dead member whose parts had arrived](noise-drops-a-safe-member.md)
+- [Volunteers with another loss train along unnoticed](other-code-trains-along.md)
 - [A coordinator that decides nothing, or whose disk hangs, was suspected of stopping the run unseen](coordinator-stalls-unseen.md)
 - [A key without a seat may be dealt samples](deal-without-a-seat.md)
 - [Some 18,000 seats were thought to fill one write to the ledger](seats-fill-a-write.md)

@@ -36,8 +36,8 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K30 | partly fixed | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md); [One key was believed alone, though a member that had been moved had saved the step](../bugs/a-moved-members-save-was-ignored.md) |  |
 | K31 | fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) |  |
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
-| K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
-| K34 | partly fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) | `test_nor_can_a_new_process_that_has_loaded_its_weights` |
+| K33 | fixed | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) |  |
+| K34 | fixed | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) |  |
 | K35 | fixed | [A trainer that named no stage had its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md); [Around a first step, they still could](../bugs/a-first-move-goes-unnoticed.md) |  |
 | K36 | fixed | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) |  |
 | K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
@@ -45,7 +45,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K39 | fixed | [An optimizer that stops reading its rate misses the organiser's factor](../bugs/a-hidden-rate-misses-the-factor.md) |  |
 | K40 | assumed | [A change of weights that is undone within a task taints a pipeline](../bugs/an-undone-change-taints-a-pipeline.md) |  |
 | K41 | fixed | [An export's running statistics were one machine's](../bugs/an-exports-statistics-are-one-machines.md) |  |
-| K42 | partly fixed | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
+| K42 | fixed with published code | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) |  |
 | K43 | fixed | [One quick key committed alone, if the others computed for longer than the deadline](../bugs/a-quick-key-shuts-the-others-out.md) |  |
 | K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
 | K45 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
@@ -128,8 +128,6 @@ The proofs and later finds that are not fixed.
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [An honest member whose gradients leap, and whose loss does not, can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended` |
-| [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
-| [A trainer that checks no `result_sum` can read a damaged result](../bugs/an-unchecked-result-can-be-damaged.md) | `test_a_trainer_that_checks_no_sum_reads_no_damaged_result` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered` |
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
@@ -143,7 +141,5 @@ The proofs and later finds that are not fixed.
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
-| [After a move there and back, with a restart between, values that name no stage count in the wrong one](../bugs/a-move-there-and-back-goes-unnoticed.md) | `TestAMoveThereAndBackIsAMoveThoughThePeerRestartsInBetween` |
-| [`counted` can be wrong after an interrupted call](../bugs/an-interrupted-hand-in-seems-not-to-count.md) | `test_values_count_though_their_call_was_interrupted_before_it_heard_so` |
 | [Just after the upgrade of a disputed run, `export` trusts a wrong step](../bugs/an-upgraded-dispute-is-exported.md) | `TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint` |
 | [An honest member that was alone is refused as absurd once its partner falters](../bugs/a-lone-members-true-scale-stays-absurd.md) | `TestALoneMembersTrueScaleBecomesUsual` |
