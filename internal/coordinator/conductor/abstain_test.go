@@ -3,6 +3,7 @@ package conductor
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAMinorityCommitsNothingWhateverTheOthersWereDroppedFor(t *testing.T) {
@@ -29,6 +30,17 @@ func TestAPipelinesStepWithoutWeightSaysThatItsMicrobatchesWereLost(t *testing.T
 		p.weightless = true
 	}
 	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "trainers died, restarted") {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestASecondInputCountsBesideFoundersWithoutWeight(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.peers[0].refused, s.peers[1].weightless, s.peers[2].weightless = "value 7 is NaN", true, true
+	s.play(time.Second, waiting)
+	s.peers[0].refused = ""
+	s.play(time.Second, waiting)
+	if s.play(scriptedDeadline, s.holding); s.outcome.GetDigest() == nil || len(s.outcome.Members) != 3 {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

@@ -20,7 +20,8 @@ func (s *stage) review(now time.Time) {
 		s.round.Propose(i, s.terms(seat))
 	}
 	defer s.noteResultBits(s.round.ResultBits())
-	for _, drop := range s.round.Review(now, s.lacksQuorum || s.awaitsVerdict(now)) {
+	// Members without weight are safe at once, but could commit nothing, so they fix no membership.
+	for _, drop := range s.round.Review(now, s.lacksQuorum || s.isWeightless() || s.awaitsVerdict(now)) {
 		switch seat := s.peers[drop.Member]; {
 		case seat.gone != nil:
 			s.noteDrop(now, seat, seat.gone)
