@@ -57,6 +57,8 @@ class Trial:
     diloco: bool = False
     target: str | None = None
     noise: float | None = None
+    # For each peer of a pipeline. With so few, the quickest has all in most steps, and no angle can be measured.
+    microbatches: int = 3
     seed: int = 0
 
     def rate(self, step: int) -> float:
@@ -187,7 +189,7 @@ def run(trial: Trial) -> Outcome:
     settings: dict[str, Any] = {"target": trial.target, "noise": trial.noise}
     if trial.stages > 1:
         size = activation_bytes(torch.empty(SAMPLES, lm.CONTEXT, lm.WIDTH))
-        microbatches = 3 * trial.peers // trial.stages
+        microbatches = trial.microbatches * trial.peers // trial.stages
         settings |= {
             "stages": trial.stages,
             "microbatches": microbatches,
@@ -291,12 +293,14 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=600)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--noise", type=float, help="as for `swarmweave init`")
+    parser.add_argument("--microbatches", type=int, default=Trial.microbatches, help="for each peer of a pipeline")
     parser.add_argument("--turn", type=int, help="the first bad step")
     parser.add_argument("--attack", nargs="+", help="these in place of the usual ones, such as 'times -1 and times 0'")
     parser.add_argument("--only", type=int, nargs="+", help="these runs of the series, counted from 0")
     flags = parser.parse_args()
     turn = flags.turn or flags.steps // 3
     base = Trial(flags.peers, flags.stages, flags.steps, turn=turn, noise=flags.noise, seed=flags.seed)
+    base = replace(base, microbatches=flags.microbatches)
     attacks = flags.attack or ["leave", *ATTACKS, *PIPELINE_ATTACKS * (flags.stages > 1)]
     trials = honest_trials(base) if flags.series == "honest" else [replace(base, attack=attack) for attack in attacks]
     for trial in [trials[index] for index in flags.only] if flags.only else trials:

@@ -3,14 +3,15 @@
     PYTHONPATH=examples .venv/bin/python scripts/honest_volunteers.py --seeds 0 1 2
 
 A seed picks the batches, the data and the optimizer. Every run has default settings, two joiners and a spike of the
-loss, and is one line of JSON. It fails if a weight was changed, a peer was suspended, or the model is not that of the
-gradients that counted.
+loss, and is one line of JSON. It fails if a weight was changed, a peer was suspended, the run was paused, or the model
+is not that of the gradients that counted.
 """
 
 import argparse
 import contextlib
 import json
 import sys
+import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -67,6 +68,7 @@ class Outcome:
     dropped_otherwise: int
     aborted: int
     suspended: list[str]
+    pauses: int
     distance: float  # from one process, over how far that has moved
 
 
@@ -102,13 +104,26 @@ def distance_from_one_process(trial: Trial, members: dict[int, list[int]], path:
     return float((end - path[max(path)]).norm() / (end - path[1]).norm())
 
 
+def count_pauses(volunteers: Volunteers, step: int) -> int:
+    """Waits for a step, and resumes the run as often as it is paused."""
+    pauses = 0
+    while (status := volunteers.peers["1"].status()).step < step and volunteers.trainers["1"].exitcode is None:
+        if status.paused:
+            pauses += 1
+            volunteers.swarm.control("resume")
+        time.sleep(0.1)
+    return pauses
+
+
 def run(trial: Trial) -> Outcome:
+    pauses = 0
     with swarmweave.LocalSwarm() as swarm, Volunteers(swarm) as volunteers:
         for index in range(len(trial.batches)):
             if index >= FOUNDERS:
-                volunteers.await_step(trial.steps * (index - FOUNDERS + 1) // 8)
+                pauses += count_pauses(volunteers, trial.steps * (index - FOUNDERS + 1) // 8)
             volunteers.join(str(index))
             volunteers.train(str(index), train, trial, index, together=FOUNDERS)
+        pauses += count_pauses(volunteers, trial.steps)
         path, receipts = volunteers.results()["1"], swarm.receipts()
     counted = {r.step: [member for member in r.members if member.weight] for r in receipts if not r.aborted}
     members = [member for step in counted.values() for member in step]
@@ -120,6 +135,7 @@ def run(trial: Trial) -> Outcome:
         dropped_otherwise=sum(drop.reason != "bad_input" for _, drop in drops),
         aborted=len(receipts) - len(counted),
         suspended=sorted({one.name for receipt in receipts for one in receipt.suspended}),
+        pauses=pauses,
         distance=distance_from_one_process(trial, {s: [int(m.name) for m in ms] for s, ms in counted.items()}, path),
     )
 
@@ -135,7 +151,8 @@ def main() -> None:
         trial = Trial(seed, flags.steps, BATCHES[seed % 4], data, optimizer)
         outcome = run(trial)
         print(json.dumps(asdict(trial) | asdict(outcome)), flush=True)
-        has_failed |= bool(outcome.changed_weights or outcome.suspended) or not outcome.distance < MOST_DISTANCE
+        has_failed |= bool(outcome.changed_weights or outcome.suspended or outcome.pauses)
+        has_failed |= not outcome.distance < MOST_DISTANCE
     sys.exit(has_failed)
 
 
