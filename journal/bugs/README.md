@@ -975,6 +975,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: tests and scripts
 
+- [The lab's judge read a hand-in that the peer had refused](the-judge-reads-a-refused-hand-in.md)
 - [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
 - [A step that a changed replica had spoilt was said to have only weights of 0](a-spoilt-step-is-blamed-on-its-weights-of-0.md)
 - [The benchmarks' script failed in a fresh clone](benchmarks-need-a-tag.md)
