@@ -1,14 +1,12 @@
 package commit_test
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Off by default, as it is slow. It shows that the search finds each planted bug: turn it on after a change to the commit core.
@@ -78,7 +76,7 @@ var shownBy = map[string]string{
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			overlay := writeOverlay(t, bug.file, bug.sound, bug.buggy)
+			overlay := testkit.Overlay(t, testkit.Edit{File: bug.file, Sound: bug.sound, Buggy: bug.buggy})
 			if !*plant {
 				return
 			}
@@ -90,28 +88,4 @@ func TestPlantedBugs(t *testing.T) {
 			t.Logf("%s", regexp.MustCompile(`TestSearch/(?s:.*)\d\. .*`).Find(output))
 		})
 	}
-}
-
-// writeOverlay makes an edit in a copy, and returns the file that tells the compiler of it.
-func writeOverlay(t *testing.T, file, sound, buggy string) string {
-	t.Helper()
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	path, err := filepath.Abs(file)
-	must(err)
-	source, err := os.ReadFile(path)
-	must(err)
-	if n := strings.Count(string(source), sound); n != 1 {
-		t.Fatalf("%s has %q %d times, not once: plant this bug anew in the code as it is now", file, sound, n)
-	}
-	dir := t.TempDir()
-	edited, overlay := filepath.Join(dir, file), filepath.Join(dir, "overlay.json")
-	must(os.WriteFile(edited, []byte(strings.Replace(string(source), sound, buggy, 1)), 0o600))
-	encoded, err := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
-	must(err)
-	must(os.WriteFile(overlay, encoded, 0o600))
-	return overlay
 }

@@ -28,6 +28,8 @@ type scope struct {
 	allows        fault
 	mostFaults    int
 	atOnce        haste
+	// inOrder keeps the letters from one worker to another from overtaking each other.
+	inOrder bool
 	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
 	batches bool
 }
@@ -41,16 +43,42 @@ var kinds = map[rune]worker.Config{
 	'o': {Once: true},
 }
 
+// Only what passes between workers has an order of its own in most scopes, or only what passes between them and the leader.
+const (
+	betweenWorkers = reports | writes | uploads
+	withLeader     = passes | letters
+	lost           = death | suspicion | goodbye | nan
+)
+
 var quickScopes = []scope{
 	{name: "two stages, any fault", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: uploads},
-	{name: "two microbatches, a worker's fault", crew: "kk k", microbatches: 2, allows: ofWorkers, mostFaults: 1, atOnce: reports | writes | uploads | passes},
-	{name: "whole trips, any fault", crew: "ww ww", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: reports | writes | uploads},
-	{name: "a ring, a worker's fault", crew: "hh mm", microbatches: 1, ring: true, allows: ofWorkers, mostFaults: 1, atOnce: reports | writes | uploads},
+	{name: "two microbatches, a worker's fault", crew: "kk k", microbatches: 2, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers | passes},
+	{name: "whole trips, any fault", crew: "ww ww", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers},
+	{name: "a ring, a worker's fault", crew: "kk mm", microbatches: 1, ring: true, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
 	{name: "trainers that contribute once, any fault", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: writes | uploads | passes},
+	{name: "one stage, any two faults", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | passes},
 }
 
 var largeScopes = []scope{
-	{name: "two stages, any two faults", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2},
+	{name: "two stages, any fault, nothing at once", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 1},
+	{name: "two stages, any fault, batched", crew: "kk km", microbatches: 1, allows: anyFault, mostFaults: 1, batches: true, atOnce: withLeader},
+	{name: "two stages, any two faults among workers", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
+	{name: "two stages, any two faults with the leader", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: withLeader | uploads},
+	{name: "masks, two lost workers", crew: "mm mm", microbatches: 1, allows: lost, mostFaults: 2, atOnce: betweenWorkers},
+	{name: "three stages that forget, a worker's fault", crew: "ff ff ff", microbatches: 1, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
+	{name: "three stages, two deaths", crew: "kk kk kk", microbatches: 1, allows: death, mostFaults: 2, atOnce: betweenWorkers},
+	{name: "three stages of three kinds, three deaths", crew: "mm hh ww", microbatches: 1, allows: death, mostFaults: 3, atOnce: betweenWorkers | orders | passes},
+	{name: "a whole trip from the middle, any fault", crew: "w ww w", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers},
+	{name: "a ring, two lost workers", crew: "kk mm", microbatches: 1, ring: true, allows: lost, mostFaults: 2, atOnce: betweenWorkers | passes},
+	{name: "two microbatches at once, a worker's fault", crew: "kk kk", microbatches: 2, window: 2, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers | passes},
+	{name: "one stage of three, any three faults", crew: "kkk", microbatches: 2, allows: anyFault, mostFaults: 3, atOnce: uploads | passes | orders},
+	{name: "one stage, any two faults, nothing at once", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2},
+	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
+	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | goodbye | death, mostFaults: 2, atOnce: betweenWorkers},
+	{name: "two open steps, any fault", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
+	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads},
+	{name: "trainers that contribute once, any two faults", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes},
+	{name: "the rival, two faults", crew: "kk kk", microbatches: 2, forgo: 0.5, allows: death | takeover | dropping, mostFaults: 2, atOnce: withLeader | reports},
 }
 
 // TestSearch tries every order of events in each scope, and has the judge look at every state. Without further faults,

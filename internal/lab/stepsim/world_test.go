@@ -16,7 +16,7 @@ const mostWorkers, mostLetters = 6, 16
 type state struct {
 	leader, ledger id
 	workers        [mostWorkers]id
-	// letters are on their way, in no order.
+	// letters are on their way, by lane.
 	letters [mostLetters]id
 	// These were held up, and may arrive at any later time. The write is that of a leader that has died.
 	lateWrite, lateOrder, lateReport id
@@ -114,8 +114,8 @@ func (s *search) actions(st *state) (all []action) {
 	if !leader.isIdle {
 		add(shortening, "the conductor shortens the step", -1, 0, func(s *search, st *state, _ int, _ id) { s.tell(st, leaderInput{event: shortens}) })
 	}
-	for _, l := range st.letters {
-		if l != 0 {
+	for i, l := range st.letters {
+		if l != 0 && (i == 0 || s.lane(l) != s.lane(st.letters[i-1])) {
 			add(0, "arrives", -1, l, func(s *search, st *state, _ int, l id) { st.take(l); s.receive(st, -1, l) })
 			add(loss, "is lost", -1, l, func(_ *search, st *state, _ int, l id) { st.take(l) })
 			add(repetition, "arrives, and will again", -1, l, (*search).receive)
@@ -206,7 +206,7 @@ func (s *search) hurry(st *state) {
 				}
 			}
 		}
-		if l := st.letters[mostLetters-1]; s.atOnce&letters != 0 && l != 0 {
+		if l := cmp.Or(st.letters[:]...); s.atOnce&letters != 0 && l != 0 {
 			st.take(l)
 			s.receive(st, -1, l)
 		}
@@ -236,8 +236,18 @@ func (s *search) post(st *state, l id) {
 	if st.letters[0] != 0 {
 		violate("more than %d letters are on their way", mostLetters)
 	}
-	st.letters[0] = l
-	slices.Sort(st.letters[:])
+	copy(st.letters[:], st.letters[1:])
+	st.letters[mostLetters-1] = l
+	slices.SortStableFunc(st.letters[:], func(a, b id) int { return cmp.Compare(s.lane(a), s.lane(b)) })
+}
+
+// lane is the same for letters that cannot overtake each other.
+func (s *search) lane(l id) int {
+	if l == 0 || !s.inOrder {
+		return int(l)
+	}
+	route := s.letters.at(l).route()
+	return int(1 + route.From.Peer*mostWorkers + route.To.Peer)
 }
 
 func (s *search) prod(st *state, who int, input workerInput) (output workerOutput) {

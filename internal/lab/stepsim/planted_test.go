@@ -1,0 +1,146 @@
+package stepsim
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+// Off by default, as it is slow. It shows that the search and the storms each find every planted bug: turn it on after a change
+// to the step's cores or to the judge. There is no other gain to measure (journal/531-searching-the-step.md).
+var plant = flag.Bool("plant", false, "search and simulate once with each planted bug, which takes some minutes")
+
+type edits []testkit.Edit
+
+func in(file, sound, buggy string) testkit.Edit {
+	return testkit.Edit{File: "../../step/" + file, Sound: sound, Buggy: buggy}
+}
+
+// The leader has two last checks, which turn most bugs into a fence or an abort. Without them the bug itself shows.
+var (
+	uncheckedReceipts = in("step.go", "err := receipt.Check(s.Shape); err != nil", "err := receipt.Check(s.Shape); false")
+	uncheckedAccounts = in("repair.go", "s.contradicts || !isWithin(s.counted, s.owes)", "false")
+)
+
+// Each bug has the promise that it must be seen to break, and a scope of the search if the quick ones lack what it needs.
+var plantedBugs = []struct {
+	name          string
+	edits         edits
+	breaks, scope string
+}{
+	{name: "cells are given away with no fence", breaks: "in two sums", edits: edits{
+		uncheckedAccounts,
+		in("repair.go", "r.Fences = append(r.Fences, fence)", "yields = append(yields, Share{number, without(seat.owes, seat.contributed)})"),
+	}},
+	{name: "a repair begins before its record is stored", breaks: "in two sums|honest", edits: edits{
+		in("queue.go", "order.Steps = append(order.Steps, s.assignment(seat))", `a := s.assignment(seat)
+			for _, r := range cmp.Or(q.proposal, &Entry{}).Records {
+				for _, g := range r.Grants {
+					if r.Key == s.key && g.Seat == seat.Number {
+						a.Holds.AddAll(g.Cells)
+						a.Owes.AddAll(g.Cells)
+					}
+				}
+			}
+			order.Steps = append(order.Steps, a)`),
+		in("queue.go", "		q.proposal = &entry\n", `q.proposal = &entry
+			for _, s := range q.open {
+				for _, seat := range s.seats {
+					seat.hasNews = true
+				}
+			}
+		`),
+	}},
+	{name: "a new leader divides a set anew", breaks: "in two sums|stands still|honest", scope: "one stage of three", edits: edits{
+		in("queue.go", "			s.apply(entry.Number, r)", `if !isOwn && len(r.Fences) > 0 {
+				r.Grants = nil
+			}
+			s.apply(entry.Number, r)`),
+		in("queue.go", "	q.version, q.proposal = entry.Number, nil", "isOwn := q.proposal != nil\nq.version, q.proposal = entry.Number, nil"),
+	}},
+	{name: "a fenced seat's parcel is taken", breaks: "though its fence is known", edits: edits{
+		in("worker/exchange.go", "	c := s.cellBeside(p.Route, p.Cell, from)\n", "c := s.cellBeside(p.Route, p.Cell, from)\nif s != nil {\nc = s.cells[p.Cell]\n}\n"),
+	}},
+	{name: "a step commits with a gap", breaks: "with a gap", edits: edits{
+		uncheckedReceipts,
+		in("step.go", "lacks := func(seat *seat) bool { return !isWithin(seat.owes, seat.contributed) }", "lacks := func(seat *seat) bool { return !isWithin(seat.owes, seat.contributed) && len(seat.contributions) == 0 }"),
+		in("step.go", "areAll = areAll && isWithin(seat.owes, seat.contributed)", "areAll = areAll && (isWithin(seat.owes, seat.contributed) || len(seat.contributions) > 0)"),
+	}},
+	{name: "a fenced sum stays a member", breaks: "fenced sum|counts twice", edits: edits{
+		uncheckedReceipts,
+		in("queue.go", "seat != nil && !seat.isFenced() && seat.Worker == c.Worker", "seat != nil && seat.Worker == c.Worker"),
+		uncheckedAccounts,
+	}},
+	{name: "a yield from before a grant is believed", breaks: "in two sums|honest", scope: "four microbatches", edits: edits{
+		in("account.go", "if a.Granted == s.granted {", "if true {"),
+	}},
+	{name: "a counted cell is released with its yield", breaks: "honest|in two sums", scope: "three stages that forget", edits: edits{
+		in("repair.go", "without(cells.Intersect(seat.owes), seat.counted)", "cells.Intersect(seat.owes)"),
+	}},
+	{name: "a yielded cell is still computed", breaks: "yielded cell has no pass|its cell is held|honest", edits: edits{
+		in("worker/cell.go", "case !isNeeded || s.yielded.Has(c.number):", "case !isNeeded:"),
+	}},
+	{name: "a cell is shed while the trainer has it", breaks: "its cell is held|honest", edits: edits{
+		in("worker/sheet.go", " && !c.isWithTrainer() {", " {"),
+	}},
+	{name: "every pass of a cell counts", breaks: "in two sums", edits: edits{
+		in("worker/tasks.go", "task.Counts, task.Data = s.lacks(c), c.data", "task.Counts, task.Data = s.Owes.Has(c.number), c.data"),
+	}},
+	{name: "dropout is taken for deterministic", breaks: "another forward pass", edits: edits{
+		in("worker/tasks.go", "if !s.worker.config.Deterministic {", "if false {"),
+	}},
+	{name: "any gradient is taken", breaks: "another forward pass", scope: "a whole trip from the middle", edits: edits{
+		in("worker/cell.go", "if p.Trace == c.kept[after].trace {", "if true {"),
+	}},
+	{name: "parcels of another step are taken", breaks: "another step", scope: "two open steps, any", edits: edits{
+		in("worker/exchange.go", "s, from := w.sheet(p.Key, p.To.Number), before", "s, from := w.sheet(p.Key, p.To.Number), before\nif s != nil {\ns = w.sheet(w.sheets[0].Key, p.To.Number)\n}"),
+	}},
+	{name: "an overtaken order is obeyed", breaks: "in two sums|honest|its cell is held|another forward pass|fence is known", edits: edits{
+		in("worker/worker.go", " || order.Version < w.version {", " {"),
+	}},
+	{name: "a microbatch is skipped after it was begun", breaks: "with a gap|honest|its cell is held|repair could help", scope: "shortened in mid-trip", edits: edits{
+		in("repair.go", "without(offered.Intersect(seat.unbegun).Intersect(span(0, s.Microbatches)), s.moved)", "offered.Intersect(span(0, s.Microbatches))"),
+	}},
+	{name: "over half are skipped", breaks: "under half", edits: edits{
+		uncheckedReceipts,
+		in("repair.go", "s.Microbatches/2-s.skipped.CountWithout()-already", "s.Microbatches"),
+	}},
+	{name: "an old result is committed", breaks: "other members", edits: edits{
+		in("step.go", "if !round.averages(members) {", "if len(round.Averaged) == 0 {"),
+	}},
+	{name: "a refused contribution is committed", breaks: "has put out", edits: edits{
+		in("queue.go", "if receipt != nil && !slices.ContainsFunc(repairs.Fences, voids) {", "if _ = voids; receipt != nil {"),
+	}},
+	{name: "a worker that was only silent never works again", breaks: "repair could help", edits: edits{
+		in("deal.go", "fault >= Refusal:", "fault != 0:"),
+	}},
+	{name: "a neighbour is not asked anew", breaks: "stands still|circles|no microbatch got further", edits: edits{
+		in("worker/cell.go", "	if c.beside[side] == neighbour {", "	if c.beside[side].Number != 0 {"),
+	}},
+}
+
+// TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is found twice.
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := testkit.Overlay(t, bug.edits...)
+			if !*plant {
+				return
+			}
+			search := []string{"-run", "^TestSearch$/" + bug.scope, fmt.Sprintf("-full=%t", bug.scope != "")}
+			for _, args := range [][]string{search, {"-run", "^TestStorms$", "-seeds", "20000"}} {
+				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "1h", "."}, args...)
+				output, err := exec.CommandContext(t.Context(), "go", command...).CombinedOutput()
+				if found := regexp.MustCompile(".*broken promise: .*(" + bug.breaks + ").*").Find(output); found != nil {
+					t.Logf("%s", found)
+				} else {
+					t.Errorf("%s does not find %q (%v):\n%.2000s", args[1], bug.breaks, err, output)
+				}
+			}
+		})
+	}
+}
