@@ -54,9 +54,10 @@ func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 			fault = max(fault, fences[i].Fault)
 		}
 		switch {
-		case seat.isClosed || fault >= Refusal:
+		case fault >= Refusal:
 		case fault != 0:
 			doubtful = append(doubtful, taker{Candidate: candidate})
+		case seat.isClosed:
 		case overlap(seat.yielded, seat.holds):
 			doubtful = append(doubtful, taker{candidate, seat.Number, seat.left()})
 		default:

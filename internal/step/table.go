@@ -86,7 +86,7 @@ func (t *table) apply(entry uint64, r Record) {
 func (t *table) fence(f Fence) {
 	s := t.seat(f.Seat)
 	s.fault, s.hasNews, t.hasFences = max(s.fault, f.Fault), true, true
-	s.account = account{isClosed: s.isClosed, isHeard: true}
+	s.account = account{}
 	for _, spared := range f.Spared {
 		s.note(spared)
 	}

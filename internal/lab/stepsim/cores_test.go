@@ -57,9 +57,21 @@ type volunteer struct {
 	trainer *trainer
 	task    *worker.Task
 	made    []contribution
+	once    bool
 	// refusedIn has the steps in which it has refused a pass.
 	refusedIn []step.Key
 	isLeaving bool
+	// closedThrough is the last step, by its entry, for which this trainer has begun to contribute.
+	closedThrough uint64
+}
+
+func (v *volunteer) begin(task worker.Task) {
+	if task.Entry <= v.closedThrough {
+		violate("worker %v has a task of step %d, whose base its trainer lacks", v.trainer.id, task.Step)
+	}
+	if v.task = &task; v.once && task.Kind == worker.Contribute {
+		v.closedThrough = task.Entry
+	}
 }
 
 type contribution struct {
@@ -91,18 +103,17 @@ func nameOf(i int) step.Worker { return step.Worker{Peer: uint64(i), Incarnation
 
 func (s *search) newWorker(i int, config worker.Config) *workerMachine {
 	fresh := func() *volunteer {
-		v := &volunteer{worker: worker.New(nameOf(i), config), trainer: newTrainer(nameOf(i), s.stageOf[i], s.config.Stages, !config.Deterministic)}
+		v := &volunteer{once: config.Once, worker: worker.New(nameOf(i), config), trainer: newTrainer(nameOf(i), s.stageOf[i], s.config.Stages, !config.Deterministic)}
 		v.worker.Window = max(1, s.window)
 		return v
 	}
 	look := func(v *volunteer) workerView {
-		report, trainer, refusedIn, isLeaving := v.worker.Report(), v.trainer, v.refusedIn, v.isLeaving
-		isClosing := v.task != nil && v.task.Kind == worker.Contribute
+		report, refusedIn, isLeaving, closedThrough := v.worker.Report(), v.refusedIn, v.isLeaving, v.closedThrough
 		return workerView{
-			report: s.reports.id(report), sums: s.sums.id(trainer.sums), made: s.made.id(v.made), version: report.Version,
+			report: s.reports.id(report), sums: s.sums.id(v.trainer.sums), made: s.made.id(v.made), version: report.Version,
 			task: v.task,
 			cannot: func(key step.Key) bool {
-				return isLeaving || slices.Contains(refusedIn, key) || (config.Once && (isClosing || trainer.hasHandedIn(key)))
+				return isLeaving || slices.Contains(refusedIn, key) || (closedThrough > 0 && key.Entry <= closedThrough)
 			},
 		}
 	}
@@ -132,7 +143,7 @@ func (s *search) applyToWorker(v *volunteer, input workerInput) (output workerOu
 		v.isLeaving = true
 	case fails:
 		w.Fail()
-		v.task = nil
+		v.task, v.closedThrough = nil, 0
 		clear(v.trainer.graphs)
 	case retries:
 		for _, peer := range w.Awaited() {
@@ -145,7 +156,7 @@ func (s *search) applyToWorker(v *volunteer, input workerInput) (output workerOu
 			break
 		}
 		if task.Kind < worker.Forget {
-			v.task = &task
+			v.begin(task)
 		} else {
 			v.trainer.run(task)
 		}

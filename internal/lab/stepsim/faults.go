@@ -103,7 +103,7 @@ func (w *world) freeze(n *node, draw float64) {
 	w.after(w.NoticeS, func() {
 		n.do(func() {
 			n.core.Fail()
-			n.isAway, n.running = true, 0
+			n.isAway, n.running, n.closedThrough = true, 0, 0
 			n.restarts++
 			clear(n.trainer.graphs)
 			w.after(5*draw, func() { n.do(func() { n.isFrozen, n.isAway = false, n.isLeaving }) })

@@ -116,7 +116,7 @@ var plantedBugs = []struct {
 		in("queue.go", "if receipt != nil && !slices.ContainsFunc(repairs.Fences, voids) {", "if _ = voids; receipt != nil {"),
 	}},
 	{name: "a worker that was only silent never works again", breaks: "repair could help", edits: edits{
-		in("deal.go", "fault >= Refusal:", "fault != 0:"),
+		in("deal.go", "case fault >= Refusal:", "case fault >= Absence:"),
 	}},
 	{name: "a neighbour is not asked anew", breaks: "stands still|circles|no microbatch got further", edits: edits{
 		in("worker/cell.go", "	if c.beside[side] == neighbour {", "	if c.beside[side].Number != 0 {"),

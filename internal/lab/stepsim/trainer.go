@@ -160,11 +160,6 @@ func (t *trainer) handIn(task worker.Task, s *sum) (result worker.Result) {
 	return result
 }
 
-// hasHandedIn reports whether the trainer has done so for a step, or for a later one.
-func (t *trainer) hasHandedIn(key step.Key) bool {
-	return slices.ContainsFunc(t.sums, func(s *sum) bool { return s.key.Entry >= key.Entry && s.serial != 0 })
-}
-
 // catch returns the violation or the failed assertion with which a run ends, if any.
 func catch(run func()) (err error) {
 	defer func() {

@@ -84,7 +84,7 @@ func (s *sheet) advanceAll() {
 // lacks reports whether a cell's next backward pass counts.
 func (s *sheet) lacks(c *cell) bool { return s.Owes.Has(c.number) && !s.counted.Has(c.number) }
 
-func (s *sheet) isClosed() bool { return s.Entry <= s.worker.closedThrough }
+func (s *sheet) isClosed() bool { return s.worker.isLeaving || s.Entry <= s.worker.closedThrough }
 
 // yield promises that the seat runs no pass for a cell, until its next grant.
 func (s *sheet) yield(c *cell) {

@@ -36,8 +36,9 @@ type Worker struct {
 	sheets  []*sheet // the oldest first
 	serial  uint64   // of the last contribution
 
-	// closedThrough is the last step, by its Key.Entry, for which the trainer runs no more passes.
+	// closedThrough is the last step, by its Key.Entry, for which a trainer that contributes once has done so.
 	closedThrough uint64
+	isLeaving     bool
 	keptBytes     int
 	early         []Request // from neighbours that have had a later order
 	chores        []Task    // the trainer's, which need no answer
@@ -88,7 +89,7 @@ func (w *Worker) sheet(key step.Key, seat int) *sheet {
 // Leave is a goodbye. The worker yields what it has not counted, and has its trainer contribute the rest at once.
 // Its peer should stay until its orders are empty, as neighbours may need the parcels that it keeps.
 func (w *Worker) Leave() {
-	w.closedThrough, w.hasNews = ^uint64(0), true
+	w.isLeaving, w.hasNews = true, true
 	for _, s := range w.sheets {
 		s.advanceAll()
 	}
@@ -96,6 +97,7 @@ func (w *Worker) Leave() {
 
 // Fail says that the trainer has frozen or ended, so that its sums and its tasks are lost. A later one serves new seats only.
 func (w *Worker) Fail() {
+	w.closedThrough = 0
 	for _, s := range w.sheets {
 		s.fail(nil)
 	}
