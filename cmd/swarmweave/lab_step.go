@@ -22,7 +22,7 @@ type labStepCommand struct {
 	Slowdowns   float64  `group:"With a scenario" help:"The percentage whose trainers become 2 to 20 times slower for 20 s, in a minute."`
 	Depth       *int     `group:"With a scenario" help:"How many steps may be open: else 2 with overlap, and 1 without."`
 	Notice      float64  `group:"With a scenario" default:"3" help:"The seconds after which a death is noticed."`
-	Window      float64  `group:"With a scenario" default:"4" help:"The seconds of microbatches that may be under way."`
+	Window      float64  `group:"With a scenario" default:"6" help:"The seconds of microbatches that may be under way."`
 	Misjudged   float64  `group:"With a scenario" help:"The share by which the leader may misjudge each worker's rate."`
 	Efficiency  float64  `group:"With a scenario" default:"1" help:"The share of each link's rate that the transport gets."`
 	LeastUplink float64  `group:"With a scenario" help:"Peers below so many Mbit/s rest."`

@@ -113,14 +113,10 @@ func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 	isComplete := isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
 	for stage, row := range s.stages {
-		sheds, contributors := s.sheds(stage, s.takers(roster[stage], nil)), 0
-		for _, number := range row.seats {
-			contributors += min(1, len(s.seat(number).contributions))
-		}
+		sheds := s.sheds(stage, s.takers(roster[stage], nil))
 		for _, number := range row.seats {
 			seat := s.seat(number)
 			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: isComplete}
-			advice.Hurry = s.hasFences && 2*contributors > len(row.seats) && len(seat.contributions) == 0
 			if shed := sheds[number]; shed > 0 && isEmpty(advice.Shed) {
 				advice.Shed = lowest(without(seat.owes, seat.counted), shed)
 			}
@@ -134,7 +130,7 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 
 func (s *seat) setAdvice(a Advice) {
 	old := s.advice
-	isNew := a.Hurry != old.Hurry || a.Complete != old.Complete || !areEqual(a.Shed, old.Shed) || !areEqual(a.Skip, old.Skip)
+	isNew := a.Complete != old.Complete || !areEqual(a.Shed, old.Shed) || !areEqual(a.Skip, old.Skip)
 	s.advice, s.hasNews = a, s.hasNews || (isNew && !s.isFenced())
 }
 

@@ -67,8 +67,6 @@ type Link struct {
 type Advice struct {
 	// Shed has cells to yield unless they are counted, and Skip those to yield unless they are begun.
 	Shed, Skip Set
-	// Hurry says that the stage's others have contributed, so that cells which are stuck should not keep the rest back.
-	Hurry bool
 	// Complete says that every cell of every stage is counted.
 	Complete bool
 }

@@ -15,7 +15,6 @@ type table struct {
 	latest map[Worker]int
 	// moved has the microbatches whose first cell has had a second holder, so that nobody can vouch that they are unbegun.
 	moved, skipped Set
-	hasFences      bool
 }
 
 // A stage is one row of the table.
@@ -85,7 +84,7 @@ func (t *table) apply(entry uint64, r Record) {
 
 func (t *table) fence(f Fence) {
 	s := t.seat(f.Seat)
-	s.fault, s.hasNews, t.hasFences = max(s.fault, f.Fault), true, true
+	s.fault, s.hasNews = max(s.fault, f.Fault), true
 	s.account = account{}
 	for _, spared := range f.Spared {
 		s.note(spared)

@@ -97,7 +97,7 @@ func FromScenario(sc *scenario.Scenario, leastUpMbit, efficiency float64) (Setup
 		Config: step.Config{Shape: step.Shape{Stages: work.Stages, Microbatches: work.Microbatches}, Depth: 1, Patience: scenario.Seconds(work.DeadlineS)},
 		Seed:   sc.Seed, Steps: work.Rounds, LeaderSite: sc.Network.SiteIndex(sc.CoordinatorSites[0]),
 		ActivationValues: float64(work.ActivationValues), VectorValues: float64(work.Values()), StateBits: 8e6 * work.StateMB,
-		NoticeS: 3, RetryS: 10, WindowS: 4, Faults: Faults{Deaths: sc.Churn.PercentPerMinute / 100},
+		NoticeS: 3, RetryS: 10, WindowS: 6, Faults: Faults{Deaths: sc.Churn.PercentPerMinute / 100},
 	}
 	if work.Overlap {
 		s.Depth = 2

@@ -138,7 +138,7 @@ func (w *Worker) Awaited() (peers []uint64) {
 // cellBeside returns a cell if a message about it comes from its neighbour on one side. So a seat is refused from the moment
 // that this worker knows of its fence. The sheet may be nil.
 func (s *sheet) cellBeside(route Route, number int, side side) *cell {
-	if s == nil || route.To != s.Seat {
+	if s == nil || route.To != s.Seat || route.From.Number == 0 {
 		return nil
 	}
 	if c := s.cells[number]; c != nil && c.beside[side] == route.From {

@@ -105,16 +105,11 @@ func (w *Worker) Done(task Task, result Result) *step.Contribution {
 
 func (s *sheet) hasOpenSum() bool { return !s.hasFailed && (s.sum != nil || s.counting > 0) }
 
-// isDue reports whether the sum should be handed in.
+// isDue reports whether the sum should be handed in. The few seats whose cells are stuck behind a repair wait for it,
+// as two uploads each cost more than that (journal/532-what-a-death-costs.md).
 func (s *sheet) isDue() bool {
-	if s.sum == nil {
-		return false
-	}
-	isDone := s.Owes.CountWithout(s.counted, s.yielded) == 0
-	if s.worker.config.Once {
-		return isDone && (s.Complete || s.isClosed())
-	}
-	return isDone || (s.Hurry && len(s.contributions)+len(s.ready)+s.counting == 0)
+	mayClose := !s.worker.config.Once || s.Complete || s.isClosed()
+	return s.sum != nil && mayClose && s.Owes.CountWithout(s.counted, s.yielded) == 0
 }
 
 func (s *sheet) contribute() Task {
