@@ -38,14 +38,6 @@ func (w *world) scheduleFaults() {
 			s.Doom(step.Abort{Cause: step.Cancelled})
 		})
 	})
-	if w.Misjudged > 0 {
-		w.every(2*w.floorS, func() bool {
-			for _, n := range w.slots {
-				n.estimate()
-			}
-			return true
-		})
-	}
 }
 
 func (w *world) atRandom(perMinute float64, do func()) {

@@ -36,9 +36,9 @@ type node struct {
 	downFreeAt float64
 	heardAt    map[uint64]float64
 
-	// rate is what the conductor believes, and slowness how many times longer the trainer takes than it should.
-	rate, slowness      float64
-	diedAt, pausedUntil float64
+	// rate is what the conductor believes, which is misjudged times the truth. Slowness is how many times longer the trainer takes than it should.
+	rate, misjudged, slowness float64
+	diedAt, pausedUntil       float64
 
 	isDead, isListed, isLeaving, isFrozen, isAway, willRefuse bool
 }
@@ -58,7 +58,8 @@ func (w *world) start(slot int) {
 	m := w.Machines[slot]
 	n := &node{
 		Machine: m, w: w, id: id, core: worker.New(id, m.Config), trainer: newTrainer(id, m.Stage, w.Stages, !m.Deterministic),
-		state: w.decided, first: w.decided, heardAt: map[uint64]float64{}, slowness: 1, isListed: true,
+		state: w.decided, first: w.decided, heardAt: map[uint64]float64{}, slowness: 1, misjudged: 1 + w.Misjudged*(2*w.chance.Float64()-1),
+		isListed: true,
 	}
 	w.slots[slot], w.nodes, w.byID[id] = n, append(w.nodes, n), n
 	n.estimate()
@@ -70,11 +71,11 @@ func (w *world) start(slot int) {
 	})
 }
 
-// estimate is the conductor's. It errs anew each time.
+// estimate is the conductor's, which never learns how much it errs.
 func (n *node) estimate() {
 	m := n.Machine
 	m.ComputeS *= n.slowness
-	n.rate = n.w.capacity(m, n.w.floorS) * (1 + n.w.Misjudged*(2*n.w.chance.Float64()-1))
+	n.rate = n.w.capacity(m, n.w.floorS) * n.misjudged
 }
 
 func (n *node) rateFor(key step.Key) float64 {
