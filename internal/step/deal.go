@@ -11,6 +11,8 @@ const (
 	repairWithinS = 1
 	// A seat sheds cells if its share is this many times what its rate now calls for, and it would end so much after its stage.
 	overloaded, lateByS = 1.5, 1
+	// A deal makes up for this much of a worker's lag, and leaves it at least this much of what its rate calls for.
+	levelling, leastShare = 0.5, 0.25
 )
 
 // A taker is a worker that could be granted cells.
@@ -21,19 +23,39 @@ type taker struct {
 }
 
 // deal returns the record that opens a step, or none while some stage has no worker.
-func (s *Step) deal(key Key, roster [][]Candidate) []Record {
+func (s *Step) deal(key Key, roster [][]Candidate, earlier []*Step) []Record {
 	r := Record{Key: key}
 	takers := make([][]taker, s.Stages)
 	for stage := range takers {
 		if takers[stage] = s.takers(roster[stage], nil); len(takers[stage]) == 0 {
 			return nil
 		}
+		level(takers[stage], earlier, s.Width(stage))
 	}
 	for position := range s.Positions() {
 		stage, first := s.Cell(position, 0)
 		s.divide(&r, stage, span(first, first+s.Microbatches), takers[stage])
 	}
 	return []Record{r}
+}
+
+// level gives less to the takers that are behind in the earlier steps, and more to the others. That corrects rates which are misjudged.
+func level(takers []taker, earlier []*Step, cells int) {
+	var rate, left float64
+	for i := range takers {
+		t := &takers[i]
+		for _, s := range earlier {
+			if seat := s.seatOf(t.Worker); seat != nil {
+				t.left += seat.left()
+			}
+		}
+		rate, left = rate+t.Rate, left+float64(t.left)
+	}
+	for i := range takers {
+		t := &takers[i]
+		behindS := float64(t.left)/t.Rate - left/rate
+		t.Rate *= max(leastShare, 1-levelling*behindS*rate/float64(cells))
+	}
 }
 
 // takers lists the workers of a stage that could take cells, once these fences are stored. Those that are giving cells up,

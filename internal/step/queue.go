@@ -203,7 +203,7 @@ func (q *Queue) opening(world World, key Key) []Record {
 		return nil
 	}
 	key.Plan = plan
-	return q.waiting.deal(key, world.Roster(key))
+	return q.waiting.deal(key, world.Roster(key), q.open)
 }
 
 // conclude returns the oldest step's outcome in place of its repairs, if it has one. A receipt waits while a member's

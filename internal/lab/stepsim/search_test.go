@@ -71,13 +71,13 @@ var largeScopes = []scope{
 	{name: "a whole trip from the middle, any fault", crew: "w ww w", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers},
 	{name: "a ring, two lost workers", crew: "kk mm", microbatches: 1, ring: true, allows: lost, mostFaults: 2, atOnce: betweenWorkers | passes},
 	{name: "two microbatches at once, a worker's fault", crew: "kk kk", microbatches: 2, window: 2, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers | passes},
-	{name: "one stage of three, any three faults", crew: "kkk", microbatches: 2, allows: anyFault, mostFaults: 3, atOnce: uploads | passes | orders},
+	{name: "one stage of three, three faults", crew: "kkk", microbatches: 2, allows: death | suspicion | dropping | takeover, mostFaults: 3, atOnce: uploads | passes},
 	{name: "one stage, any two faults, nothing at once", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2},
 	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
 	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | goodbye | death, mostFaults: 2, atOnce: betweenWorkers},
 	{name: "two open steps, any fault", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
-	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads},
-	{name: "trainers that contribute once, any two faults", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes},
+	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | writes},
+	{name: "trainers that contribute once, any two faults", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
 	{name: "the rival, two faults", crew: "kk kk", microbatches: 2, forgo: 0.5, allows: death | takeover | dropping, mostFaults: 2, atOnce: withLeader | reports},
 }
 

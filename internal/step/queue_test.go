@@ -1,0 +1,236 @@
+package step
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// These tests have what honest workers never bring about, and the policies. The protocol is tested in internal/lab/stepsim.
+
+// A bench has a queue with two stages of two workers, numbered 0 to 3, and a ledger that stores at once.
+type bench struct {
+	*Queue
+	t      *testing.T
+	now    time.Time
+	rates  map[uint64]float64
+	rounds [2]Round
+	ledger []Entry
+	ended  []*Step
+}
+
+func newBench(t *testing.T, depth int) *bench {
+	b := &bench{t: t, rates: map[uint64]float64{0: 10, 1: 10, 2: 10, 3: 10}}
+	b.Queue = New(Config{Shape: Shape{Stages: 2, Microbatches: 100}, Depth: depth, Patience: time.Minute}, 0, 1)
+	b.tick()
+	return b
+}
+
+func (b *bench) Plan(_, _ uint64) (uint64, bool) { return 1, true }
+
+func (b *bench) Round(_ Key, stage int) Round { return b.rounds[stage] }
+
+func (b *bench) Roster(Key) [][]Candidate {
+	roster := make([][]Candidate, 2)
+	for peer := range uint64(4) {
+		if rate, isThere := b.rates[peer]; isThere {
+			roster[peer/2] = append(roster[peer/2], Candidate{Worker{Peer: peer}, rate})
+		}
+	}
+	return roster
+}
+
+// tick returns the entry that is stored, if any.
+func (b *bench) tick() (entry Entry) {
+	b.now = b.now.Add(time.Second)
+	if b.Tick(b.now, b); b.Proposal() != nil {
+		entry = *b.Proposal()
+		b.ledger, b.ended = append(b.ledger, entry), append(b.ended, b.Stored(entry)...)
+	}
+	return entry
+}
+
+func (b *bench) assignment(peer uint64) Assignment { return b.Order(Worker{Peer: peer}).Steps[0] }
+
+func (b *bench) say(peer uint64, account Account) {
+	a := b.assignment(peer)
+	account.Key, account.Seat, account.Granted = a.Key, a.Seat.Number, a.Granted
+	b.Hear(Report{From: Worker{Peer: peer}, Steps: []Account{account}})
+}
+
+func (b *bench) sum(peer, serial uint64, cells Set, weight float64) Contribution {
+	return Contribution{ID{Worker{Peer: peer}, serial}, b.assignment(peer).Seat.Number, cells, weight}
+}
+
+// finish has every worker contribute all that it owes, and the rounds average that.
+func (b *bench) finish(weights ...float64) {
+	for peer, weight := range weights {
+		c := b.sum(uint64(peer), 1, b.assignment(uint64(peer)).Owes, weight)
+		b.say(uint64(peer), Account{Contributions: []Contribution{c}})
+		b.rounds[peer/2].Averaged = append(b.rounds[peer/2].Averaged, c.ID)
+	}
+}
+
+func (b *bench) wantAbort(cause Cause, detail string) {
+	b.t.Helper()
+	if len(b.ended) == 0 {
+		b.t.Fatal("the step is still open")
+	}
+	if _, abort := b.ended[0].Outcome(); abort == nil || abort.Cause != cause || !strings.Contains(abort.Detail, detail) {
+		b.t.Fatalf("the step ends with %v, and not with %q: %q", abort, cause, detail)
+	}
+}
+
+func TestAStepPassesThroughItsPhases(t *testing.T) {
+	b := newBench(t, 1)
+	s := b.Open()[0]
+	phases := []Phase{b.waiting.Phase(), s.Phase()}
+	b.finish(1, 1, 1, 1)
+	averaged := b.rounds
+	b.rounds = [2]Round{}
+	b.tick()
+	phases = append(phases, s.Phase())
+	b.rounds = averaged
+	b.Tick(b.now, b)
+	phases = append(phases, s.Phase())
+	b.Stored(Entry{Number: 2}) // another leader's
+	phases = append(phases, s.Phase())
+	b.tick()
+	if phases = append(phases, s.Phase()); !slices.Equal(phases, []Phase{Waiting, Computing, Reducing, Committing, Reducing, Committed}) {
+		t.Fatal(phases)
+	}
+	if next := b.Open()[0].Key(); next != (Key{Step: 2, Plan: 1, Base: 1, Entry: 3}) {
+		t.Fatalf("the commit's own entry should open the next step on it, and has %+v", next)
+	}
+}
+
+func TestAnImpossibleAccountIsFenced(t *testing.T) {
+	for name, contributions := range map[string]func(b *bench) []Contribution{
+		"another's cells": func(b *bench) []Contribution { return []Contribution{b.sum(0, 1, span(40, 60), 1)} },
+		"no such cells":   func(b *bench) []Contribution { return []Contribution{b.sum(0, 1, span(5000, 5001), 1)} },
+		"no cells":        func(b *bench) []Contribution { return []Contribution{b.sum(0, 1, nil, 1)} },
+		"no weight":       func(b *bench) []Contribution { return []Contribution{b.sum(0, 1, span(0, 5), math.NaN())} },
+		"another's name":  func(b *bench) []Contribution { return []Contribution{b.sum(1, 1, span(0, 5), 1)} },
+		"a cell twice": func(b *bench) []Contribution {
+			return []Contribution{b.sum(0, 1, span(0, 5), 1), b.sum(0, 2, span(4, 9), 1)}
+		},
+		"a change of mind": func(b *bench) []Contribution {
+			return []Contribution{b.sum(0, 1, span(0, 5), 1), b.sum(0, 1, span(5, 9), 1)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 1)
+			b.rounds[0].Delivered = contributions(b)[:1]
+			b.say(0, Account{Contributions: contributions(b)})
+			fences := b.tick().Records[0].Fences
+			if fences[0].Seat != 1 || fences[0].Fault != Contradiction || fences[0].Spared != nil {
+				t.Fatalf("%+v", fences)
+			}
+		})
+	}
+}
+
+func TestNobodySpeaksForAnotherSeat(t *testing.T) {
+	b := newBench(t, 1)
+	a := b.assignment(0)
+	for _, from := range []Worker{{Peer: 1}, {Peer: 0, Incarnation: 7}, {Peer: 9}} {
+		b.Hear(Report{From: from, Steps: []Account{{Key: a.Key, Seat: a.Seat.Number, Failed: true}, {Key: a.Key, Seat: -1, Failed: true}}})
+	}
+	if entry := b.tick(); entry.Records != nil {
+		t.Fatalf("%+v", entry)
+	}
+}
+
+func TestStagesThatWeighTheBatchDifferentlyAbort(t *testing.T) {
+	b := newBench(t, 2)
+	b.tick()
+	b.finish(1, 1, 1, 0.9)
+	b.tick()
+	b.wantAbort(Mismatch, "stage 1 weighs the batch as 1.9")
+	if _, abort := b.ended[1].Outcome(); abort.Cause != Voided || b.tick().Records[0].Key != (Key{Step: 2, Plan: 1, Base: 1, Entry: 4}) {
+		t.Fatal("the next step should begin anew, on the state that the abort leaves")
+	}
+}
+
+func TestARoundThatFailsAbortsAtOnce(t *testing.T) {
+	b := newBench(t, 1)
+	b.rounds[1].Failure = "no disks"
+	b.tick()
+	b.wantAbort(RoundFailed, "stage 1: no disks")
+}
+
+func TestOnlyNewProgressRestartsTheClock(t *testing.T) {
+	b := newBench(t, 1)
+	b.say(0, Account{Counted: span(0, 30)})
+	b.tick()
+	b.now = b.now.Add(time.Hour) // the leader's own pause
+	delete(b.rates, 0)
+	for second := range 60 {
+		b.say(1, Account{Counted: span(50, 50+second/2)})
+		b.tick()
+	}
+	if len(b.ended) > 0 {
+		t.Fatal("the step aborts before its time")
+	}
+	b.tick()
+	b.wantAbort(Overdue, "1m0s")
+}
+
+func TestAWorkerThatSlowsDownShedsAndOneThatWaitsDoesNot(t *testing.T) {
+	b := newBench(t, 1)
+	b.say(1, Account{Counted: span(50, 100)})
+	b.tick()
+	if shed := b.assignment(0).Shed; !isEmpty(shed) {
+		t.Fatalf("it is to shed %d cells", shed.CountWithout())
+	}
+	b.rates[0] = 1
+	b.tick()
+	shed := b.assignment(0).Shed
+	b.say(0, Account{Yielded: shed})
+	b.tick()
+	if left := b.assignment(0).Owes.CountWithout(); left != 4 || !isWithin(shed, b.assignment(1).Owes) {
+		t.Fatalf("it is left with %d cells", left)
+	}
+}
+
+func TestADealFollowsRatesAndLags(t *testing.T) {
+	b := newBench(t, 2)
+	b.say(0, Account{Counted: span(0, 40)})
+	b.rates[2], b.rates[3] = math.Inf(1), 1
+	b.tick()
+	var shares []int
+	for _, grant := range b.ledger[1].Records[0].Grants {
+		shares = append(shares, grant.Cells.CountWithout())
+	}
+	if !slices.Equal(shares, []int{60, 40, 100}) {
+		t.Fatal(shares)
+	}
+}
+
+func TestAReceiptMustBeOneBatch(t *testing.T) {
+	shape := Shape{Stages: 2, Microbatches: 4, Ring: true}
+	check := func(missing Set, first, second []Set) error {
+		r := Receipt{Members: make([][]Contribution, 2), Forgone: make([]Set, 2), Missing: missing}
+		for stage, sets := range [][]Set{first, second} {
+			for _, cells := range sets {
+				r.Members[stage] = append(r.Members[stage], Contribution{Cells: cells})
+			}
+		}
+		return r.Check(shape)
+	}
+	if err := check(span(2, 4), []Set{span(0, 2), span(4, 6)}, []Set{span(0, 2)}); err != nil {
+		t.Fatal(err)
+	}
+	for want, err := range map[string]error{
+		"needs half":                       check(span(1, 4), []Set{span(0, 1), span(4, 5)}, []Set{span(0, 1)}),
+		"stage 1 has counted a microbatch": check(nil, []Set{span(0, 8)}, []Set{span(0, 4), span(3, 4)}),
+		"stage 0 has counted other":        check(nil, []Set{span(0, 7)}, []Set{span(0, 4)}),
+		"stage 1 has counted other":        check(span(3, 4), []Set{span(0, 3), span(4, 7)}, []Set{span(0, 4)}),
+	} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
