@@ -63,7 +63,7 @@ func level(takers []taker, earlier []*Step, cells int) {
 func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 	var sound, doubtful []taker
 	for _, candidate := range candidates {
-		if !(candidate.Rate > 0 && candidate.Rate <= math.MaxFloat32) {
+		if !candidate.works() {
 			continue
 		}
 		seat := s.seat(s.latest[candidate.Worker])
@@ -135,7 +135,7 @@ func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 	isComplete := isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
 	for stage, row := range s.stages {
-		sheds := s.sheds(stage, s.takers(roster[stage], nil))
+		sheds := s.sheds(stage, roster[stage])
 		for _, number := range row.seats {
 			seat := s.seat(number)
 			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: isComplete}
@@ -156,9 +156,10 @@ func (s *seat) setAdvice(a Advice) {
 	s.advice, s.hasNews = a, s.hasNews || (isNew && !s.isFenced())
 }
 
-// sheds says by how many cells each seat of a stage that has slowed down is behind the others.
+// sheds says by how many cells each seat of a stage that has slowed down, or stopped, is behind the others.
 // One that only waits for a repair elsewhere has no more than its share, and sheds nothing.
-func (s *Step) sheds(stage int, takers []taker) map[int]int {
+func (s *Step) sheds(stage int, candidates []Candidate) map[int]int {
+	takers := s.takers(candidates, nil)
 	var rate, left float64
 	for _, t := range takers {
 		rate, left = rate+t.Rate, left+float64(t.left)
@@ -168,6 +169,11 @@ func (s *Step) sheds(stage int, takers []taker) map[int]int {
 		isLate := float64(t.left)/t.Rate > leftS+lateByS
 		if isLate && float64(s.seat(t.seat).owes.CountWithout())/t.Rate > overloaded*shareS {
 			sheds[t.seat] = t.left - int(leftS*t.Rate)
+		}
+	}
+	for _, candidate := range candidates {
+		if seat := s.seatOf(candidate.Worker); seat != nil && !candidate.works() && len(takers) > 0 {
+			sheds[seat.Number] = seat.left()
 		}
 	}
 	return sheds

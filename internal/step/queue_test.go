@@ -195,6 +195,16 @@ func TestAWorkerThatSlowsDownShedsAndOneThatWaitsDoesNot(t *testing.T) {
 	}
 }
 
+func TestAWorkerWithNoRateShedsAllIfAnotherCanTakeIt(t *testing.T) {
+	b := newBench(t, 1)
+	b.rates[0], b.rates[2], b.rates[3] = 0, 0, 0
+	b.say(0, Account{Counted: span(0, 10)})
+	b.tick()
+	if !areEqual(b.assignment(0).Shed, span(10, 50)) || !isEmpty(b.assignment(2).Shed) {
+		t.Fatal(b.assignment(0).Shed, b.assignment(2).Shed)
+	}
+}
+
 func TestADealFollowsRatesAndLags(t *testing.T) {
 	b := newBench(t, 2)
 	b.say(0, Account{Counted: span(0, 40)})

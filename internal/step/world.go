@@ -1,13 +1,16 @@
 package step
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A World is what the conductor knows beside the reports. The queue asks at each tick, and keeps no answer.
 type World interface {
 	// Plan says under which plan a step would be computed on a base, and whether it may open now.
 	Plan(step, base uint64) (plan uint64, ok bool)
 	// Roster lists, by stage, the workers that may have a part in a step. Whoever has a seat and is not listed is fenced,
-	// so a new leader must list those that it has yet to hear.
+	// so a new leader must list those that it has yet to hear. A worker has the same stage throughout a step.
 	//
 	// Each stage's microbatches are dealt in runs, in this order. So workers become neighbours if they stand abreast.
 	Roster(key Key) [][]Candidate
@@ -18,10 +21,12 @@ type World interface {
 // A Candidate is a worker that is present.
 type Candidate struct {
 	Worker
-	// Rate is the microbatches a second that its trainer and its link can carry. It is 0 for a worker that is to get none:
-	// one that rests, leaves, has no trainer, or will not have the step's base state.
+	// Rate is the microbatches a second that its trainer and its link can carry. It is 0 for a worker that is to get none,
+	// and to shed those that it has: one that rests, leaves, has no trainer or a late one, or will not have the step's base state.
 	Rate float64
 }
+
+func (c Candidate) works() bool { return c.Rate > 0 && c.Rate <= math.MaxFloat32 }
 
 // A Round is what a stage's commit.Round has come to. It reports, and decides nothing about the step.
 type Round struct {

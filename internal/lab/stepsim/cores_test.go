@@ -250,7 +250,7 @@ func bitsOf(contributions []step.Contribution) (b bits) {
 
 // A sight is all that the conductor knows of the workers and the rounds.
 type sight struct {
-	unlisted, slow                        uint8 // by worker
+	unlisted, slow, resting               uint8 // by worker
 	made                                  [mostWorkers]id
 	delivered, dropped, refused, averaged bits
 }
@@ -268,6 +268,9 @@ func (w seenWorld) Roster(step.Key) [][]step.Candidate {
 		candidate := step.Candidate{Worker: nameOf(i), Rate: 1}
 		if w.slow>>i&1 == 1 {
 			candidate.Rate = 0.01
+		}
+		if w.resting>>i&1 == 1 {
+			candidate.Rate = 0
 		}
 		if w.unlisted>>i&1 == 0 {
 			roster[stage] = append(roster[stage], candidate)

@@ -19,6 +19,7 @@ func (w *world) scheduleFaults() {
 		{"has its trainer freeze", w.Freezes, w.freeze},
 		{"will compute a NaN", w.NaNs, func(n *node, _ float64) { n.willRefuse = true }},
 		{"slows down", w.Slowdowns, w.slowDown},
+		{"has its trainer do something else", w.Breaks, w.takeBreak},
 		{"has a contribution put out, if it has one", w.Drops, w.drop},
 	}
 	for _, f := range ofWorkers {
@@ -112,6 +113,11 @@ func (w *world) slowDown(n *node, draw float64) {
 	}
 	change(2 + 18*draw*draw)
 	w.after(forS, func() { change(1) })
+}
+
+// takeBreak has the trainer ask for no tasks for a while, as when it evaluates. The conductor sees that after a second.
+func (w *world) takeBreak(n *node, draw float64) {
+	n.breakFrom, n.breakUntil = w.now, w.now+20*draw
 }
 
 // drop has a round lose a worker's latest contribution, or the guard refuse it.

@@ -37,8 +37,8 @@ type node struct {
 	heardAt    map[uint64]float64
 
 	// rate is what the conductor believes, which is misjudged times the truth. Slowness is how many times longer the trainer takes than it should.
-	rate, misjudged, slowness float64
-	diedAt, pausedUntil       float64
+	rate, misjudged, slowness                  float64
+	diedAt, pausedUntil, breakFrom, breakUntil float64
 
 	isDead, isListed, isLeaving, isFrozen, isAway, willRefuse bool
 }
@@ -79,7 +79,7 @@ func (n *node) estimate() {
 }
 
 func (n *node) rateFor(key step.Key) float64 {
-	if n.isAway || key.Base < n.first {
+	if n.isAway || key.Base < n.first || (n.w.now > n.breakFrom+1 && n.w.now < n.breakUntil) {
 		return 0
 	}
 	return n.rate
@@ -156,7 +156,7 @@ func (n *node) obey(order step.Order) {
 }
 
 func (n *node) compute() {
-	for n.running < n.GPUs && !n.isFrozen {
+	for n.running < n.GPUs && !n.isFrozen && n.w.now >= n.breakUntil {
 		task, exists := n.core.Next(n.state)
 		if !exists {
 			return

@@ -179,6 +179,7 @@ func (s *search) workerActions(st *state, i int, add func(fault, string, int, id
 	add(goodbye, "says goodbye", i, 0, gets(leaves))
 	add(freeze, "loses its trainer", i, 0, gets(fails))
 	add(repetition, "retries too early", i, 0, gets(retries))
+	add(slowdown, "is put to rest", i, 0, func(s *search, st *state, who int, _ id) { st.resting |= 1 << who; s.stir(st) })
 	add(slowdown, "slows down", i, 0, func(s *search, st *state, who int, _ id) { st.slow |= 1 << who; s.stir(st) })
 }
 
@@ -365,7 +366,7 @@ func (s *search) able(st *state, key step.Key) []bool {
 	for i, stage := range s.stageOf {
 		view := s.workers[i].view(st.workers[i])
 		isRefused := func(c contribution) bool { return c.Key == key && st.refused&bitOf(c.ID) != 0 }
-		isOut := (st.dead|st.unlisted)>>i&1 == 1 || view.cannot(key) || slices.ContainsFunc(s.made.at(view.made), isRefused)
+		isOut := (st.dead|st.unlisted|st.resting)>>i&1 == 1 || view.cannot(key) || slices.ContainsFunc(s.made.at(view.made), isRefused)
 		able[stage] = able[stage] || !isOut
 	}
 	return able
