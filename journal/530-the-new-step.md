@@ -74,7 +74,7 @@ At each tick the leader fences every seat that has one of these faults, and gran
 | Absence: death, restart, silence | The conductor's roster lacks the worker |
 | Failure: a trainer that froze or ended | Its peer reports it |
 | Undelivered | The round has dropped a contribution |
-| Refusal: NaN, or the guard | The report, or the round |
+| Refusal: NaN, the guard, or a microbatch left out too late | The report, or the round |
 | Contradiction | Its account has cells that it does not owe, or one twice |
 
 It takes as few repairers as can do the cells within a second. One that has contributed already makes another contribution.
@@ -106,7 +106,10 @@ A trainer that can contribute only **once**, as today's scripts, waits until all
 The oldest step commits when every cell that is owed is in a contribution, every stage's round has a result over exactly those contributions, and `Receipt.Check` passes.
 That check knows nothing of the table. It wants each cell once, the same microbatches missing everywhere, at most half of them, and equal weights.
 
-A microbatch is missing only if the conductor has shortened the step. The first stage then yields what it has not begun. The leader skips those whose first cell has never had another holder, and only those.
+A microbatch is missing if a trainer has left it out, as today's `"lost": true` does, or if the conductor has shortened the step and the first stage has not begun it.
+Either way its cell is yielded. The leader then advises all its other holders to shed it, and skips it once every cell's debtor has yielded. If some stage has counted it, or half are missing, it is dealt again, and a trainer that left it out has a refusal.
+
+A first version skipped on the first stage's word alone, if the cell had never had another holder. That is safe too, but does nothing for a bad sample in a later stage, or in a cell that has been repaired.
 
 | Abort | When |
 | --- | --- |
@@ -131,7 +134,7 @@ It assumes that the ledger is one log, that workers follow the protocol until th
    That word was made under the seat's latest grant, since the entry is the successor of the table in which the leader checked that. The order that brings the next grant also brings the release. A skip takes the debt from everybody, and gives it to nobody.
 2. **A receipt has no fenced sum.** Its members are the contributions of unfenced seats and the spared ones, in the table to which the receipt is the next entry. No fence can come between.
 3. **Each cell is in it once.** At most once by 1 and 2. At least once, as every cell is owed, skipped or forgone, and every debt is covered. `Check` tests both again.
-4. **A skipped microbatch is in no sum.** Its first cell has had one holder, which never began it and has yielded it. No later position can have had an input. If one had counted it, `Check` would abort.
+4. **A skipped microbatch is in no sum.** Each of its cells was yielded uncounted by its debtor, as in 1.
 5. **A counted backward pass belongs to its forward pass.** It takes only a gradient with its own output's trace, and the neighbour made that from an input with that trace. Equal traces mean the same drawn pass, followed by deterministic ones only.
    With deterministic stages a microbatch therefore has one lineage, that of one process. With dropout, two stages may count two trips of it, each whole in itself, as today's repeats do.
 6. **No plans or bases mix.** Every message, task, graph and sum names its key, and an entry's number is never used twice.

@@ -10,7 +10,7 @@ import (
 type account struct {
 	counted, contributed Set
 	contributions        []Contribution
-	yielded, unbegun     Set
+	yielded, leftOut     Set
 	refused              Set
 
 	isHeard, isClosed, hasFailed, contradicts bool
@@ -28,7 +28,7 @@ func (s *seat) hear(a Account) {
 	// After a later grant, the seat may have counted what it had yielded.
 	if a.Granted == s.granted {
 		s.yielded.AddAll(a.Yielded)
-		s.unbegun.AddAll(a.Unbegun)
+		s.leftOut.AddAll(a.LeftOut.Intersect(a.Yielded))
 	}
 }
 

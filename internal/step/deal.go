@@ -134,16 +134,22 @@ func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 // advise brings every seat's advice up to date.
 func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 	isComplete := isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
+	unwanted := s.unwanted()
+	var spare Set
+	if s.isShortened && s.mayLose() > 0 {
+		spare = without(span(0, s.Microbatches), s.countedAnywhere())
+	}
 	for stage, row := range s.stages {
-		sheds := s.sheds(stage, roster[stage])
+		sheds, unwantedCells := s.sheds(stage, roster[stage]), s.cellsOf(stage, unwanted)
 		for _, number := range row.seats {
 			seat := s.seat(number)
 			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: isComplete}
 			if shed := sheds[number]; shed > 0 && isEmpty(advice.Shed) {
 				advice.Shed = lowest(without(seat.owes, seat.counted), shed)
 			}
-			if s.isShortened && stage == 0 && s.skipped.CountWithout() < s.Microbatches/2 {
-				advice.Skip = without(seat.holds, s.moved)
+			advice.Shed.AddAll(unwantedCells.Intersect(seat.holds))
+			if stage == 0 {
+				advice.Skip = spare.Intersect(seat.holds)
 			}
 			seat.setAdvice(advice)
 		}

@@ -17,7 +17,7 @@ type Record struct {
 	Fences []Fence
 	// Yields has the cells that seats no longer owe, by their own word.
 	Yields []Share
-	// Skipped has microbatches that nobody has begun, and that all stages now do without.
+	// Skipped has microbatches that every stage has yielded uncounted, and now does without.
 	Skipped Set
 	// Grants give cells new holders. A cell that nobody owes is then owed by its holder.
 	Grants []Share
@@ -63,7 +63,8 @@ const (
 	Failure
 	// Undelivered is a contribution that its round has had to drop.
 	Undelivered
-	// Refusal is a pass without finite numbers, or a contribution that the guard has left out.
+	// Refusal is a pass without finite numbers, a contribution that the guard has put out, or a cell that a trainer has
+	// left out and that the step cannot do without.
 	Refusal
 	// Contradiction is an account that no honest worker could give.
 	Contradiction

@@ -87,9 +87,9 @@ type Account struct {
 	// Counted has the cells that are in its contributions or in its open sum.
 	Counted       Set
 	Contributions []Contribution
-	// Yielded has cells for which it will run no pass, unless it is granted more. Of those in the first position,
-	// Unbegun has the ones that have had none.
-	Yielded, Unbegun Set
+	// Yielded has cells for which it will run no pass, unless it is granted more. LeftOut has those of them whose
+	// microbatches its trainer wants all stages to do without.
+	Yielded, LeftOut Set
 	// Closed says that it will run no more passes in this step.
 	Closed bool
 	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.

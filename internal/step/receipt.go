@@ -35,13 +35,3 @@ func (r *Receipt) Check(shape Shape) error {
 	}
 	return nil
 }
-
-// cellsOf returns a stage's cells of some microbatches.
-func (s Shape) cellsOf(stage int, microbatches Set) (cells Set) {
-	for microbatch := range microbatches.All() {
-		for cell := microbatch; cell < s.Width(stage); cell += s.Microbatches {
-			cells.Add(cell)
-		}
-	}
-	return cells
-}

@@ -1,15 +1,15 @@
 package step
 
-import (
-	"slices"
-)
+import "slices"
 
 func (r Record) changes() bool { return len(r.Fences)+len(r.Grants) > 0 || !isEmpty(r.Skipped) }
 
 // repair returns the record that fences whoever is lost, and finds new holders for their cells and for those that are yielded.
 // That is the one rule, for every fault at every moment. It returns an abort where that cannot help.
 func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Record, *Abort) {
-	r := Record{Key: s.key}
+	// Yields stand while some microbatch is being given up, as a grant would end them.
+	unwanted := s.unwanted()
+	r, yieldsStand := Record{Key: s.key, Skipped: s.skippable(unwanted)}, !isEmpty(unwanted)
 	for stage := range s.stages {
 		row, isListed := &s.stages[stage], map[Worker]bool{}
 		for _, candidate := range roster[stage] {
@@ -20,7 +20,7 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 		var offered Set
 		for _, number := range row.seats {
 			seat := s.seat(number)
-			fence := seat.fence(isListed[seat.Worker], rounds[stage])
+			fence := seat.fence(isListed[seat.Worker], !yieldsStand, rounds[stage])
 			if overlap(fence.Refused, row.refused) {
 				return r, abortf(RefusedTwice, "two workers of stage %d got no sound gradient from one microbatch: check the data, the model and the learning rate", stage)
 			}
@@ -29,8 +29,7 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 				mayForgo -= fence.Forgone.CountWithout()
 				r.Fences = append(r.Fences, fence)
 				vacant.AddAll(seat.holds)
-			} else if cells := seat.offered(); !isEmpty(cells) {
-				r.Skipped.AddAll(s.skippable(seat, cells, r.Skipped.CountWithout()))
+			} else if cells := seat.offered(); !isEmpty(cells) && !yieldsStand {
 				offered.AddAll(cells)
 				yields = append(yields, Share{number, without(cells.Intersect(seat.owes), seat.counted)})
 			}
@@ -51,8 +50,12 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 }
 
 // fence returns the one that a seat needs now. Its Fault is 0 if it needs none.
-func (s *seat) fence(isListed bool, round Round) Fence {
+// NeedsAll says that the step cannot do without what the seat's trainer has left out.
+func (s *seat) fence(isListed, needsAll bool, round Round) Fence {
 	f := Fence{Seat: s.Number, Refused: slices.Clone(s.refused)}
+	if needsAll {
+		f.Refused.AddAll(s.leftOut.Intersect(s.holds))
+	}
 	isDropped := false
 	for _, c := range s.contributions {
 		switch {
@@ -91,18 +94,9 @@ func (s *seat) forgoes(f Fence, most int) Set {
 	return void
 }
 
-// skippable returns the microbatches among a seat's yields that no stage can have counted, as far as the step may do without them.
-func (s *Step) skippable(seat *seat, offered Set, already int) Set {
-	if !s.isShortened || seat.stage != 0 {
-		return nil
-	}
-	unbegun := without(offered.Intersect(seat.unbegun).Intersect(span(0, s.Microbatches)), s.moved)
-	return lowest(unbegun, s.Microbatches/2-s.skipped.CountWithout()-already)
-}
-
 // isNeeded reports whether some stage is known to lack the microbatch of one of these cells.
 func (s *Step) isNeeded(cells Set) bool {
-	var lacking, microbatches Set
+	var lacking Set
 	for _, row := range s.stages {
 		lacking.AddAll(row.unowed)
 	}
@@ -111,8 +105,5 @@ func (s *Step) isNeeded(cells Set) bool {
 			lacking.AddAll(without(seat.owes, seat.counted))
 		}
 	}
-	for cell := range cells.All() {
-		microbatches.Add(cell % s.Microbatches)
-	}
-	return overlap(s.cellsOf(0, microbatches), lacking)
+	return overlap(s.cellsOf(0, s.microbatchesOf(cells)), lacking)
 }

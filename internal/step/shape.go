@@ -44,6 +44,24 @@ func (s Shape) Cell(position, microbatch int) (stage, cell int) {
 	return position % s.Stages, position/s.Stages*s.Microbatches + microbatch
 }
 
+// cellsOf returns a stage's cells of some microbatches.
+func (s Shape) cellsOf(stage int, microbatches Set) (cells Set) {
+	for microbatch := range microbatches.All() {
+		for cell := microbatch; cell < s.Width(stage); cell += s.Microbatches {
+			cells.Add(cell)
+		}
+	}
+	return cells
+}
+
+// microbatchesOf returns those of some cells.
+func (s Shape) microbatchesOf(cells Set) (microbatches Set) {
+	for cell := range cells.All() {
+		microbatches.Add(cell % s.Microbatches)
+	}
+	return microbatches
+}
+
 func span(from, to int) (set Set) {
 	set.AddRange(from, to)
 	return set

@@ -12,9 +12,8 @@ type table struct {
 	stages []stage
 	seats  []*seat // by number - 1
 	// latest has each worker's last seat.
-	latest map[Worker]int
-	// moved has the microbatches whose first cell has had a second holder, so that nobody can vouch that they are unbegun.
-	moved, skipped Set
+	latest  map[Worker]int
+	skipped Set // microbatches
 }
 
 // A stage is one row of the table.
@@ -73,9 +72,6 @@ func (t *table) apply(entry uint64, r Record) {
 	t.skip(r.Skipped)
 	for _, grant := range r.Grants {
 		t.grant(entry, t.seat(grant.Seat), grant.Cells)
-		if entry != r.Entry && t.seat(grant.Seat).stage == 0 {
-			t.moved.AddAll(grant.Cells)
-		}
 	}
 	for i := range t.stages {
 		t.charge(&t.stages[i])
@@ -122,7 +118,7 @@ func (t *table) skip(microbatches Set) {
 
 func (t *table) grant(entry uint64, s *seat, cells Set) {
 	assert.That(!s.isFenced(), "a fenced seat is granted nothing")
-	s.granted, s.yielded, s.unbegun, s.advice = entry, nil, nil, Advice{}
+	s.granted, s.yielded, s.leftOut, s.advice = entry, nil, nil, Advice{}
 	for cell := range cells.All() {
 		t.seatAt(s.stage, cell, s.Number)
 	}

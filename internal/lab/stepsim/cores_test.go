@@ -19,6 +19,7 @@ const (
 	receives
 	finishes
 	refuses
+	leavesOut
 	leaves
 	fails
 	retries
@@ -135,8 +136,8 @@ func (s *search) applyToWorker(v *volunteer, input workerInput) (output workerOu
 			v.made = append(v.made, contribution{v.task.Key, *c})
 		}
 		v.task = nil
-	case refuses:
-		w.Done(*v.task, worker.Result{IsRefused: true})
+	case refuses, leavesOut:
+		w.Done(*v.task, worker.Result{IsRefused: input.event == refuses, IsLeftOut: input.event == leavesOut})
 		v.refusedIn, v.task = append(v.refusedIn, v.task.Key), nil
 	case leaves:
 		w.Leave()

@@ -1,6 +1,9 @@
 package stepsim
 
-import "github.com/commonweal/swarmweave/internal/step"
+import (
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/worker"
+)
 
 // A machine that is lost begins to fetch its state after this long.
 const rejoinS = 5
@@ -17,7 +20,8 @@ func (w *world) scheduleFaults() {
 		{"restarts", w.Restarts, w.restart},
 		{"is paused", w.Pauses, w.pause},
 		{"has its trainer freeze", w.Freezes, w.freeze},
-		{"will compute a NaN", w.NaNs, func(n *node, _ float64) { n.willRefuse = true }},
+		{"will compute a NaN", w.NaNs, func(n *node, _ float64) { n.mishap = worker.Result{IsRefused: true} }},
+		{"will leave a microbatch out", w.Omissions, func(n *node, _ float64) { n.mishap = worker.Result{IsLeftOut: true} }},
 		{"slows down", w.Slowdowns, w.slowDown},
 		{"has its trainer do something else", w.Breaks, w.takeBreak},
 		{"has a contribution put out, if it has one", w.Drops, w.drop},

@@ -30,6 +30,8 @@ type node struct {
 	restarts      int // of the trainer, whose tasks end with it
 	closedThrough uint64
 	refusedIn     []step.Key
+	// mishap is the answer to its next task, if that is to go wrong.
+	mishap worker.Result
 
 	uplink     []transfer
 	isSending  bool
@@ -40,7 +42,7 @@ type node struct {
 	rate, misjudged, slowness                  float64
 	diedAt, pausedUntil, breakFrom, breakUntil float64
 
-	isDead, isListed, isLeaving, isFrozen, isAway, willRefuse bool
+	isDead, isListed, isLeaving, isFrozen, isAway bool
 }
 
 type transfer struct {
@@ -196,9 +198,9 @@ func (n *node) begin(task worker.Task) {
 }
 
 func (n *node) finish(task worker.Task) {
-	result := worker.Result{IsRefused: true}
-	if n.willRefuse {
-		n.willRefuse = false
+	var result worker.Result
+	if n.mishap.IsRefused || (n.mishap.IsLeftOut && task.Kind != worker.Contribute) {
+		result, n.mishap = n.mishap, result
 		n.noteRefusal(task.Key)
 	} else if slices.Contains(n.desks, desk{task.Key, task.Seat}) { // or its graph may be discarded by now
 		result = n.trainer.run(task)

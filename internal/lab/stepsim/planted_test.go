@@ -34,7 +34,11 @@ var plantedBugs = []struct {
 }{
 	{name: "cells are given away with no fence", breaks: "in two sums", edits: edits{
 		uncheckedAccounts,
-		in("repair.go", "r.Fences = append(r.Fences, fence)", "yields = append(yields, Share{number, without(seat.owes, seat.contributed)})"),
+		in("repair.go", "r.Fences = append(r.Fences, fence)", `if fence.Fault == Absence {
+				yields = append(yields, Share{number, without(seat.owes, seat.contributed)})
+			} else {
+				r.Fences = append(r.Fences, fence)
+			}`),
 	}},
 	{name: "a repair begins before its record is stored", breaks: "in two sums|honest", edits: edits{
 		in("queue.go", "order.Steps = append(order.Steps, s.assignment(seat))", `a := s.assignment(seat)
@@ -85,7 +89,7 @@ var plantedBugs = []struct {
 		in("worker/cell.go", "case !isNeeded || s.yielded.Has(c.number):", "case !isNeeded:"),
 	}},
 	{name: "a cell is shed while the trainer has it", breaks: "its cell is held|honest", edits: edits{
-		in("worker/sheet.go", " && !c.isWithTrainer() {", " {"),
+		in("worker/cell.go", "	if c.isWithTrainer() {\n", "if c.isWithTrainer() {\nif s.Shed.Has(c.number) {\ns.yield(c)\n}\n"),
 	}},
 	{name: "every pass of a cell counts", breaks: "in two sums", edits: edits{
 		in("worker/tasks.go", "task.Counts, task.Data = s.lacks(c), c.data", "task.Counts, task.Data = s.Owes.Has(c.number), c.data"),
@@ -102,12 +106,12 @@ var plantedBugs = []struct {
 	{name: "an overtaken order is obeyed", breaks: "in two sums|honest|its cell is held|another forward pass|fence is known", edits: edits{
 		in("worker/worker.go", " || order.Version < w.version {", " {"),
 	}},
-	{name: "a microbatch is skipped after it was begun", breaks: "with a gap|honest|its cell is held|repair could help", scope: "shortened in mid-trip", edits: edits{
-		in("repair.go", "without(offered.Intersect(seat.unbegun).Intersect(span(0, s.Microbatches)), s.moved)", "offered.Intersect(span(0, s.Microbatches))"),
+	{name: "a microbatch is skipped on one stage's word", breaks: "with a gap|honest|its cell is held|repair could help", scope: "shortened in mid-trip", edits: edits{
+		in("skip.go", "without(unwanted, s.microbatchesOf(awaited))", "unwanted"),
 	}},
 	{name: "over half are skipped", breaks: "under half", edits: edits{
 		uncheckedReceipts,
-		in("repair.go", "s.Microbatches/2-s.skipped.CountWithout()-already", "s.Microbatches"),
+		in("skip.go", "s.Microbatches/2 - ", "s.Microbatches - "),
 	}},
 	{name: "an old result is committed", breaks: "other members", edits: edits{
 		in("step.go", "if !round.averages(members) {", "if len(round.Averaged) == 0 {"),
@@ -133,7 +137,7 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			search := []string{"-run", "^TestSearch$/" + bug.scope, fmt.Sprintf("-full=%t", bug.scope != "")}
 			for _, args := range [][]string{search, {"-run", "^TestStorms$", "-seeds", "20000"}} {
-				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "1h", "."}, args...)
+				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "10m", "."}, args...)
 				output, err := exec.CommandContext(t.Context(), "go", command...).CombinedOutput()
 				if found := regexp.MustCompile(".*broken promise: .*(" + bug.breaks + ").*").Find(output); found != nil {
 					t.Logf("%s", found)

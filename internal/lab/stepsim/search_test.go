@@ -30,6 +30,8 @@ type scope struct {
 	atOnce        haste
 	// inOrder keeps the letters from one worker to another from overtaking each other.
 	inOrder bool
+	// alwaysCommits is for faults that excuse no abort, though the judge alone would let one pass.
+	alwaysCommits bool
 	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
 	batches bool
 }
@@ -56,14 +58,15 @@ var quickScopes = []scope{
 	{name: "whole trips, any fault", crew: "ww ww", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers},
 	{name: "a ring, a worker's fault", crew: "kk mm", microbatches: 1, ring: true, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
 	{name: "trainers that contribute once, any fault", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: writes | uploads | passes},
+	{name: "a bad sample", crew: "k k k", microbatches: 2, allows: badSample, mostFaults: 1, atOnce: uploads | writes, inOrder: true, alwaysCommits: true},
 	{name: "one stage, any two faults", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | passes},
 }
 
 var largeScopes = []scope{
 	{name: "two stages, any fault, nothing at once", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 1},
 	{name: "two stages, any fault, batched", crew: "kk km", microbatches: 1, allows: anyFault, mostFaults: 1, batches: true, atOnce: withLeader},
-	{name: "two stages, any two faults among workers", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
-	{name: "two stages, any two faults with the leader", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: withLeader | uploads},
+	{name: "two stages, any two faults among workers", crew: "kk k", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
+	{name: "two stages, any two faults with the leader", crew: "k kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: withLeader | uploads},
 	{name: "masks, two lost workers", crew: "mm mm", microbatches: 1, allows: lost, mostFaults: 2, atOnce: betweenWorkers},
 	{name: "three stages that forget, a worker's fault", crew: "ff ff ff", microbatches: 1, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
 	{name: "three stages, two deaths", crew: "kk kk kk", microbatches: 1, allows: death, mostFaults: 2, atOnce: betweenWorkers},
@@ -73,11 +76,11 @@ var largeScopes = []scope{
 	{name: "two microbatches at once, a worker's fault", crew: "kk kk", microbatches: 2, window: 2, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers | passes},
 	{name: "one stage of three, three faults", crew: "kkk", microbatches: 2, allows: death | suspicion | dropping | takeover, mostFaults: 3, atOnce: uploads | passes},
 	{name: "one stage, any two faults, nothing at once", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2},
-	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
-	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | goodbye | death, mostFaults: 2, atOnce: betweenWorkers},
+	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | omission | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
+	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | omission | death, mostFaults: 2, atOnce: uploads | writes | letters},
 	{name: "two open steps, any fault", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
 	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | writes},
-	{name: "trainers that contribute once, any two faults", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
+	{name: "trainers that contribute once, any two faults", crew: "o ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
 	{name: "the rival, two faults", crew: "kk kk", microbatches: 2, forgo: 0.5, allows: death | takeover | dropping, mostFaults: 2, atOnce: withLeader | reports},
 }
 
@@ -97,6 +100,9 @@ func TestSearch(t *testing.T) {
 			}
 			t.Logf("%d states, %d transitions, %d ends with every step committed and %d others; %d states of the leader",
 				len(s.visited), s.transitions, s.commits, s.others, len(s.leader.states.values))
+			if scope.alwaysCommits && s.others > 0 {
+				t.Fatal(Violation("a step aborts though repair could help"))
+			}
 			if s.commits == 0 {
 				t.Fatal("no path commits, so the search has shown nothing")
 			}

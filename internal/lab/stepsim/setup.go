@@ -50,7 +50,7 @@ type Machine struct {
 
 // Faults are in times a minute: for each worker, or for the run.
 type Faults struct {
-	Deaths, Goodbyes, Restarts, Pauses, Freezes, NaNs, Slowdowns, Breaks, Drops float64
+	Deaths, Goodbyes, Restarts, Pauses, Freezes, NaNs, Omissions, Slowdowns, Breaks, Drops float64
 
 	Takeovers, Shortenings, Dooms float64
 	// Mishaps is the share of messages and of writes that are lost, and as many are repeated, and held up.
@@ -67,7 +67,7 @@ func Storm(seed uint64) Setup {
 		ActivationValues: 2e4, VectorValues: 1e6, StateBits: 2e7, NoticeS: 0.3 + 3*r.Float64(), RetryS: 1, WindowS: 3 * r.Float64(), Misjudged: 0.5,
 		Faults: Faults{
 			Deaths: sometimes(2), Goodbyes: sometimes(2), Restarts: sometimes(1), Pauses: sometimes(2), Freezes: sometimes(1), NaNs: sometimes(1),
-			Slowdowns: sometimes(2), Breaks: sometimes(1), Drops: sometimes(2),
+			Slowdowns: sometimes(2), Omissions: sometimes(2), Breaks: sometimes(1), Drops: sometimes(2),
 			Takeovers: sometimes(8), Shortenings: sometimes(20), Dooms: sometimes(1), Mishaps: sometimes(0.15),
 		},
 	}

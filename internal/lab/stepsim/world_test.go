@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 )
 
 // This file has the search's world: its states, and all that can happen in one.
 
-const mostWorkers, mostLetters = 6, 16
+const mostWorkers, mostLetters, mostEntries = 6, 16, 24
 
 // A state is one of the whole world.
 type state struct {
@@ -41,8 +42,10 @@ const (
 	staleness // an order or a report arrives after later ones
 	slowdown
 	shortening
+	omission  // a trainer leaves a microbatch out
+	badSample // the same, but before any backward pass
 
-	ofWorkers = death | suspicion | goodbye | freeze | nan | dropping | slowdown | shortening
+	ofWorkers = death | suspicion | goodbye | freeze | nan | dropping | slowdown | shortening | omission
 	anyFault  = ofWorkers | takeover | loss | repetition | staleness
 )
 
@@ -130,7 +133,7 @@ func (s *search) actions(st *state) (all []action) {
 func (s *search) workerActions(st *state, i int, add func(fault, string, int, id, func(*search, *state, int, id))) {
 	gets := func(e event) func(*search, *state, int, id) {
 		return func(s *search, st *state, who int, _ id) {
-			if e == refuses {
+			if e == refuses || e == leavesOut {
 				st.refusals++
 			}
 			s.prod(st, who, workerInput{event: e})
@@ -174,6 +177,12 @@ func (s *search) workerActions(st *state, i int, add func(fault, string, int, id
 	if view.task != nil {
 		add(0, [...]string{"ends a forward pass", "ends a backward pass", "ends a loss", "contributes"}[view.task.Kind], i, 0, gets(finishes))
 		add(nan, "computes a NaN", i, 0, gets(refuses))
+	}
+	if view.task != nil && view.task.Kind != worker.Contribute {
+		add(omission, "leaves its microbatch out", i, 0, gets(leavesOut))
+	}
+	if view.task != nil && (view.task.Kind == worker.Forward || view.task.Kind == worker.Loss) {
+		add(badSample, "leaves its microbatch out", i, 0, gets(leavesOut))
 	}
 	add(death, "dies", i, 0, (*search).kill)
 	add(goodbye, "says goodbye", i, 0, gets(leaves))
@@ -374,6 +383,9 @@ func (s *search) able(st *state, key step.Key) []bool {
 
 // store has the ledger take an entry as its next. Any other of that number can then no longer land.
 func (s *search) store(st *state, _ int, entry id) {
+	if len(s.ledgers.at(st.ledger)) == mostEntries {
+		violate("the ledger grows without end")
+	}
 	key := [2]id{st.ledger, entry}
 	if s.appended[key] == 0 {
 		s.appended[key] = s.ledgers.id(append(slices.Clip(s.ledgers.at(st.ledger)), s.entries.at(entry)))

@@ -121,7 +121,8 @@ func (s *sheet) advance(c *cell) {
 		return
 	}
 	isNeeded := needsBackward || c.isOutputWanted
-	if isNeeded && s.isClosed() {
+	isShed := s.Shed.Has(c.number) || (s.Skip.Has(c.number) && !c.isBegun)
+	if (isNeeded && s.isClosed()) || (isShed && s.lacks(c)) {
 		s.yield(c)
 	}
 	switch {

@@ -17,7 +17,7 @@ type sheet struct {
 	counted, sum, cut step.Set
 	counting          int // the tasks with the trainer that will add to the sum
 	contributions     []step.Contribution
-	yielded, unbegun  step.Set
+	yielded, leftOut  step.Set
 	hasFailed         bool
 	refused           step.Set
 
@@ -28,7 +28,7 @@ type sheet struct {
 
 func (s *sheet) follow(a step.Assignment) {
 	if a.Granted != s.Granted {
-		s.yielded, s.unbegun = nil, nil
+		s.yielded, s.leftOut = nil, nil
 	}
 	s.Assignment = a
 	if s.hasFailed {
@@ -57,15 +57,11 @@ func (s *sheet) follow(a step.Assignment) {
 		}
 		c.meet(before, beside[number][before])
 		c.meet(after, beside[number][after])
-		isSkipped := a.Skip.Has(number) && c.position == 0 && !c.isBegun
-		if (isSkipped || a.Shed.Has(number)) && s.lacks(c) && !c.isWithTrainer() {
-			s.yield(c)
-		}
 	}
 	s.advanceAll()
 }
 
-// remove is for a cell that was yielded or skipped, so it has no pass.
+// remove is for a cell that was yielded, so it has no pass.
 func (s *sheet) remove(c *cell) {
 	s.keep(c, before, kept{})
 	s.keep(c, after, kept{})
@@ -90,9 +86,6 @@ func (s *sheet) isClosed() bool { return s.worker.isLeaving || s.Entry <= s.work
 func (s *sheet) yield(c *cell) {
 	s.worker.hasNews = s.worker.hasNews || !s.yielded.Has(c.number)
 	s.yielded.Add(c.number)
-	if c.position == 0 && !c.isBegun {
-		s.unbegun.Add(c.number)
-	}
 }
 
 // fail ends the seat's work. It only waits for its fence.
@@ -107,7 +100,7 @@ func (s *sheet) account() step.Account {
 	return step.Account{
 		Key: s.Key, Seat: s.Seat.Number, Granted: s.Granted,
 		Counted: slices.Clone(s.counted), Contributions: slices.Clip(s.contributions),
-		Yielded: slices.Clone(s.yielded), Unbegun: slices.Clone(s.unbegun),
+		Yielded: slices.Clone(s.yielded), LeftOut: slices.Clone(s.leftOut),
 		Closed: s.isClosed(), Failed: s.hasFailed, Refused: slices.Clone(s.refused),
 	}
 }

@@ -48,6 +48,8 @@ type Result struct {
 	Weight float64
 	// IsRefused says that some number was not finite.
 	IsRefused bool
+	// IsLeftOut says that the pass has added nothing to the sum and has kept no graph, and that no stage should count its microbatch.
+	IsLeftOut bool
 }
 
 // Next returns the trainer's next task, if there is one. The trainer may have several at once.
@@ -98,7 +100,7 @@ func (w *Worker) Done(task Task, result Result) *step.Contribution {
 		s.contributions, s.cut, w.hasNews = append(s.contributions, c), nil, true
 		return &c
 	default:
-		s.finish(task, result.Data)
+		s.finish(task, result)
 	}
 	return nil
 }
@@ -169,30 +171,37 @@ func (s *sheet) endTrip(c *cell) {
 	}
 }
 
-func (s *sheet) finish(task Task, data []byte) {
+func (s *sheet) finish(task Task, result Result) {
 	c := s.cells[task.Cell]
 	assert.That(c != nil && c.isWithTrainer(), "a task is answered once, and its cell is held until then")
-	if task.Kind == Forward {
+	defer s.advance(c)
+	if task.Kind == Forward && !result.IsLeftOut {
 		output := c.input
 		if !s.worker.config.Deterministic {
 			s.draws++
 			output = Trace{s.Seat.Number, s.draws}
 		}
 		c.phase = forwarded
-		s.keep(c, after, kept{exists: true, trace: output, data: data})
-		s.advance(c)
+		s.keep(c, after, kept{exists: true, trace: output, data: result.Data})
 		return
 	}
-	if task.Kind == Backward {
+	if task.Kind != Loss {
 		s.endTrip(c)
 	}
-	if task.Counts {
+	if task.Counts && task.Kind != Forward {
 		s.counting--
+	}
+	input := c.input
+	c.phase, c.input = idle, Trace{}
+	if result.IsLeftOut {
+		s.yield(c)
+		s.leftOut.Add(c.number)
+		return
+	}
+	s.keep(c, before, kept{exists: c.position > 0, trace: input, data: result.Data})
+	if task.Counts {
 		s.counted.Add(c.number)
 		s.sum.Add(c.number)
 		s.worker.hasNews = s.worker.hasNews || s.Owes.CountWithout(s.counted) == 0
 	}
-	s.keep(c, before, kept{exists: c.position > 0, trace: c.input, data: data})
-	c.phase, c.input = idle, Trace{}
-	s.advance(c)
 }
