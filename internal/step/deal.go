@@ -144,7 +144,7 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 		for _, number := range row.seats {
 			seat := s.seat(number)
 			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: isComplete}
-			if shed := sheds[number]; shed > 0 && isEmpty(advice.Shed) {
+			if shed := sheds[number]; shed > 0 {
 				advice.Shed = lowest(without(seat.owes, seat.counted), shed)
 			}
 			advice.Shed.AddAll(unwantedCells.Intersect(seat.holds))
@@ -172,9 +172,13 @@ func (s *Step) sheds(stage int, candidates []Candidate) map[int]int {
 	}
 	sheds, shareS, leftS := map[int]int{}, float64(s.Width(stage))/rate, left/rate
 	for _, t := range takers {
-		isLate := float64(t.left)/t.Rate > leftS+lateByS
-		if isLate && float64(s.seat(t.seat).owes.CountWithout())/t.Rate > overloaded*shareS {
-			sheds[t.seat] = t.left - int(leftS*t.Rate)
+		if float64(t.left)/t.Rate <= leftS+lateByS {
+			continue
+		}
+		// It must slow down again to shed again, or slow seats could pass a cell round for ever.
+		seat := s.seat(t.seat)
+		if float64(seat.owes.CountWithout())/t.Rate > overloaded*shareS && (seat.shedAt == 0 || overloaded*t.Rate < seat.shedAt) {
+			sheds[t.seat], seat.shedAt = t.left-int(leftS*t.Rate), t.Rate
 		}
 	}
 	for _, candidate := range candidates {

@@ -36,6 +36,8 @@ type seat struct {
 
 	account
 	advice Advice
+	// shedAt is its rate when it was last found to be behind, or 0.
+	shedAt float64
 }
 
 func (s *seat) isFenced() bool { return s.fault != 0 }

@@ -14,6 +14,11 @@ import (
 // to the step's cores or to the judge. There is no other gain to measure (journal/531-searching-the-step.md).
 var plant = flag.Bool("plant", false, "search and simulate once with each planted bug, which takes some minutes")
 
+var seek = flag.String("seek", "", "pass over broken promises that do not match this, as a planted bug may break several")
+
+// passesOver reports whether an error is not the one that is sought.
+func passesOver(err error) bool { return !regexp.MustCompile(*seek).MatchString(err.Error()) }
+
 type edits []testkit.Edit
 
 func in(file, sound, buggy string) testkit.Edit {
@@ -40,7 +45,7 @@ var plantedBugs = []struct {
 				r.Fences = append(r.Fences, fence)
 			}`),
 	}},
-	{name: "a repair begins before its record is stored", breaks: "in two sums|honest", edits: edits{
+	{name: "a repair begins before its record is stored", breaks: "in two sums", edits: edits{
 		in("queue.go", "order.Steps = append(order.Steps, s.assignment(seat))", `a := s.assignment(seat)
 			for _, r := range cmp.Or(q.proposal, &Entry{}).Records {
 				for _, g := range r.Grants {
@@ -59,11 +64,14 @@ var plantedBugs = []struct {
 			}
 		`),
 	}},
-	{name: "a new leader divides a set anew", breaks: "in two sums|stands still|honest", scope: "one stage of three", edits: edits{
+	{name: "a new leader divides a set anew", breaks: "in two sums|stands still", scope: "one stage of three", edits: edits{
 		in("queue.go", "			s.apply(entry.Number, r)", `if !isOwn && len(r.Fences) > 0 {
 				r.Grants = nil
 			}
-			s.apply(entry.Number, r)`),
+			s.apply(entry.Number, r)
+			for _, seat := range s.seats {
+				seat.hasNews = true
+			}`),
 		in("queue.go", "	q.version, q.proposal = entry.Number, nil", "isOwn := q.proposal != nil\nq.version, q.proposal = entry.Number, nil"),
 	}},
 	{name: "a fenced seat's parcel is taken", breaks: "though its fence is known", edits: edits{
@@ -79,10 +87,10 @@ var plantedBugs = []struct {
 		in("queue.go", "seat != nil && !seat.isFenced() && seat.Worker == c.Worker", "seat != nil && seat.Worker == c.Worker"),
 		uncheckedAccounts,
 	}},
-	{name: "a yield from before a grant is believed", breaks: "in two sums|honest", scope: "four microbatches", edits: edits{
+	{name: "a yield from before a grant is believed", breaks: "in two sums", scope: "four microbatches", edits: edits{
 		in("account.go", "if a.Granted == s.granted {", "if true {"),
 	}},
-	{name: "a counted cell is released with its yield", breaks: "honest|in two sums", scope: "three stages that forget", edits: edits{
+	{name: "a counted cell is released with its yield", breaks: "honest|in two sums", scope: "a goodbye and a death", edits: edits{
 		in("repair.go", "without(cells.Intersect(seat.owes), seat.counted)", "cells.Intersect(seat.owes)"),
 	}},
 	{name: "a yielded cell is still computed", breaks: "yielded cell has no pass|its cell is held|honest", edits: edits{
@@ -100,13 +108,13 @@ var plantedBugs = []struct {
 	{name: "any gradient is taken", breaks: "another forward pass", scope: "a whole trip from the middle", edits: edits{
 		in("worker/cell.go", "if p.Trace == c.kept[after].trace {", "if true {"),
 	}},
-	{name: "parcels of another step are taken", breaks: "another step", scope: "two open steps, any", edits: edits{
+	{name: "parcels of another step are taken", breaks: "another step", scope: "two open steps, any fault among", edits: edits{
 		in("worker/exchange.go", "s, from := w.sheet(p.Key, p.To.Number), before", "s, from := w.sheet(p.Key, p.To.Number), before\nif s != nil {\ns = w.sheet(w.sheets[0].Key, p.To.Number)\n}"),
 	}},
-	{name: "an overtaken order is obeyed", breaks: "in two sums|honest|its cell is held|another forward pass|fence is known", edits: edits{
+	{name: "an overtaken order is obeyed", breaks: "in two sums", scope: "four microbatches", edits: edits{
 		in("worker/worker.go", " || order.Version < w.version {", " {"),
 	}},
-	{name: "a microbatch is skipped on one stage's word", breaks: "with a gap|honest|its cell is held|repair could help", scope: "shortened in mid-trip", edits: edits{
+	{name: "a microbatch is skipped on one stage's word", breaks: "with a gap|honest", scope: "shortened in mid-trip", edits: edits{
 		in("skip.go", "without(unwanted, s.microbatchesOf(awaited))", "unwanted"),
 	}},
 	{name: "over half are skipped", breaks: "under half", edits: edits{
@@ -122,7 +130,7 @@ var plantedBugs = []struct {
 	{name: "a worker that was only silent never works again", breaks: "repair could help", edits: edits{
 		in("deal.go", "case fault >= Refusal:", "case fault >= Absence:"),
 	}},
-	{name: "a neighbour is not asked anew", breaks: "stands still|circles|no microbatch got further", edits: edits{
+	{name: "a neighbour is not asked anew", breaks: "circles|no microbatch got further", edits: edits{
 		in("worker/cell.go", "	if c.beside[side] == neighbour {", "	if c.beside[side].Number != 0 {"),
 	}},
 }
@@ -137,7 +145,7 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			search := []string{"-run", "^TestSearch$/" + bug.scope, fmt.Sprintf("-full=%t", bug.scope != "")}
 			for _, args := range [][]string{search, {"-run", "^TestStorms$", "-seeds", "20000"}} {
-				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "10m", "."}, args...)
+				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "10m", ".", "-seek", bug.breaks}, args...)
 				output, err := exec.CommandContext(t.Context(), "go", command...).CombinedOutput()
 				if found := regexp.MustCompile(".*broken promise: .*(" + bug.breaks + ").*").Find(output); found != nil {
 					t.Logf("%s", found)

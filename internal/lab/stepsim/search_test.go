@@ -78,7 +78,9 @@ var largeScopes = []scope{
 	{name: "one stage, any two faults, nothing at once", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2},
 	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | omission | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
 	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | omission | death, mostFaults: 2, atOnce: uploads | writes | letters},
-	{name: "two open steps, any fault", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
+	{name: "a goodbye and a death", crew: "ff ff", microbatches: 1, allows: goodbye | death, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
+	{name: "two open steps, any fault with the leader", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
+	{name: "two open steps, any fault among workers", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers | passes},
 	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | writes},
 	{name: "trainers that contribute once, any two faults", crew: "o ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
 	{name: "the rival, two faults", crew: "kk kk", microbatches: 2, forgo: 0.5, allows: death | takeover | dropping, mostFaults: 2, atOnce: withLeader | reports},
@@ -165,6 +167,7 @@ func (s *search) visit(st state) {
 		return
 	}
 	s.visited[hash] = true
+	defer func() { s.visited[hash] = false }()
 	if standing := s.check(&st); standing.decided < max(1, s.steps) {
 		s.goOn(st)
 	} else if standing.commits == standing.decided {
@@ -172,7 +175,6 @@ func (s *search) visit(st state) {
 	} else {
 		s.others++
 	}
-	s.visited[hash] = false
 }
 
 func (s *search) goOn(st state) {
@@ -191,6 +193,9 @@ func (s *search) goOn(st state) {
 
 // try follows an action, and reports whether it changes anything.
 func (s *search) try(st state, a action) (changes bool) {
+	if *seek != "" {
+		defer s.passOver(len(s.path), &changes)
+	}
 	s.path = append(s.path, a)
 	next := st
 	a.do(s, &next, a.who, a.id)
@@ -204,6 +209,15 @@ func (s *search) try(st state, a action) (changes bool) {
 	}
 	s.path = s.path[:len(s.path)-1]
 	return changes
+}
+
+// passOver ends a path at a broken promise that is not the one sought.
+func (s *search) passOver(depth int, changes *bool) {
+	if cause := recover(); cause != nil && passesOver(fmt.Errorf("%v", cause)) {
+		s.path, *changes = s.path[:depth], true
+	} else if cause != nil {
+		panic(cause)
+	}
 }
 
 func (s *search) trace() string {

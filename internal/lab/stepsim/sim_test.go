@@ -14,6 +14,11 @@ var seeds = flag.Int("seeds", 300, "how many storms to run")
 
 func TestStorms(t *testing.T) {
 	t.Parallel()
+	for seed := uint64(1); *seek != "" && seed <= uint64(*seeds); seed++ {
+		if _, err := Run(Storm(seed), nil); err != nil && !passesOver(err) {
+			t.Fatalf("seed %d fails %v", seed, err)
+		}
+	}
 	tally, err := Sweep(t.Context(), 1, *seeds, Storm)
 	testkit.Check(t, err)
 	t.Log(tally)
