@@ -25,9 +25,10 @@ func in(file, sound, buggy string) testkit.Edit {
 	return testkit.Edit{File: "../../step/" + file, Sound: sound, Buggy: buggy}
 }
 
-// The leader has two last checks, which turn most bugs into a fence or an abort. Without them the bug itself shows.
+// The cores have three last checks, which turn most bugs into a fence, an abort or a panic. Without them the judge sees the bug itself.
 var (
 	uncheckedReceipts = in("step.go", "err := receipt.Check(s.Shape); err != nil", "err := receipt.Check(s.Shape); false")
+	uncheckedAnswers  = in("worker/tasks.go", "	c := s.cells[task.Cell]\n", "c := s.cells[task.Cell]\nif c == nil {\nreturn\n}\n")
 	uncheckedAccounts = in("repair.go", "s.contradicts || !isWithin(s.counted, s.owes)", "false")
 )
 
@@ -88,6 +89,7 @@ var plantedBugs = []struct {
 		uncheckedAccounts,
 	}},
 	{name: "a yield from before a grant is believed", breaks: "in two sums", scope: "four microbatches", edits: edits{
+		uncheckedAnswers,
 		in("account.go", "if a.Granted == s.granted {", "if true {"),
 	}},
 	{name: "a counted cell is released with its yield", breaks: "honest|in two sums", scope: "a goodbye and a death", edits: edits{
@@ -96,7 +98,8 @@ var plantedBugs = []struct {
 	{name: "a yielded cell is still computed", breaks: "yielded cell has no pass|its cell is held|honest", edits: edits{
 		in("worker/cell.go", "case !isNeeded || s.yielded.Has(c.number):", "case !isNeeded:"),
 	}},
-	{name: "a cell is shed while the trainer has it", breaks: "its cell is held|honest", edits: edits{
+	{name: "a cell is shed while the trainer has it", breaks: "in two sums", edits: edits{
+		uncheckedAnswers,
 		in("worker/cell.go", "	if c.isWithTrainer() {\n", "if c.isWithTrainer() {\nif s.Shed.Has(c.number) {\ns.yield(c)\n}\n"),
 	}},
 	{name: "every pass of a cell counts", breaks: "in two sums", edits: edits{
@@ -112,9 +115,11 @@ var plantedBugs = []struct {
 		in("worker/exchange.go", "s, from := w.sheet(p.Key, p.To.Number), before", "s, from := w.sheet(p.Key, p.To.Number), before\nif s != nil {\ns = w.sheet(w.sheets[0].Key, p.To.Number)\n}"),
 	}},
 	{name: "an overtaken order is obeyed", breaks: "in two sums", scope: "four microbatches", edits: edits{
+		uncheckedAnswers,
 		in("worker/worker.go", " || order.Version < w.version {", " {"),
 	}},
 	{name: "a microbatch is skipped on one stage's word", breaks: "with a gap|honest", scope: "shortened in mid-trip", edits: edits{
+		uncheckedAnswers,
 		in("skip.go", "without(unwanted, s.microbatchesOf(awaited))", "unwanted"),
 	}},
 	{name: "over half are skipped", breaks: "under half", edits: edits{
@@ -144,7 +149,7 @@ func TestPlantedBugs(t *testing.T) {
 				return
 			}
 			search := []string{"-run", "^TestSearch$/" + bug.scope, fmt.Sprintf("-full=%t", bug.scope != "")}
-			for _, args := range [][]string{search, {"-run", "^TestStorms$", "-seeds", "20000"}} {
+			for _, args := range [][]string{search, {"-run", "^TestStorms$", "-seeds", "5000"}} {
 				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "10m", ".", "-seek", bug.breaks}, args...)
 				output, err := exec.CommandContext(t.Context(), "go", command...).CombinedOutput()
 				if found := regexp.MustCompile(".*broken promise: .*(" + bug.breaks + ").*").Find(output); found != nil {

@@ -65,8 +65,8 @@ var quickScopes = []scope{
 var largeScopes = []scope{
 	{name: "two stages, any fault, nothing at once", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 1},
 	{name: "two stages, any fault, batched", crew: "kk km", microbatches: 1, allows: anyFault, mostFaults: 1, batches: true, atOnce: withLeader},
-	{name: "two stages, any two faults among workers", crew: "kk k", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
-	{name: "two stages, any two faults with the leader", crew: "k kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: withLeader | uploads},
+	{name: "two stages, any two faults among workers", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
+	{name: "two stages, any two faults with the leader", crew: "kk kk", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: withLeader | uploads},
 	{name: "masks, two lost workers", crew: "mm mm", microbatches: 1, allows: lost, mostFaults: 2, atOnce: betweenWorkers},
 	{name: "three stages that forget, a worker's fault", crew: "ff ff ff", microbatches: 1, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
 	{name: "three stages, two deaths", crew: "kk kk kk", microbatches: 1, allows: death, mostFaults: 2, atOnce: betweenWorkers},
@@ -82,7 +82,7 @@ var largeScopes = []scope{
 	{name: "two open steps, any fault with the leader", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
 	{name: "two open steps, any fault among workers", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers | passes},
 	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | writes},
-	{name: "trainers that contribute once, any two faults", crew: "o ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
+	{name: "trainers that contribute once, any two faults", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
 	{name: "the rival, two faults", crew: "kk kk", microbatches: 2, forgo: 0.5, allows: death | takeover | dropping, mostFaults: 2, atOnce: withLeader | reports},
 }
 
