@@ -33,14 +33,14 @@ A plain `Peer.average` names no state, so the run knows of no model there. Its v
 
 ## The pause
 
-Rules were tried on traces of one process: the examples' transformer under 18 faults and none, the 16 runs of `honest_volunteers.py`, and 8 honest leaps. The guard's own code replayed them.
+Rules were tried on traces of one process: the examples' transformer in 18 cases, the 16 runs of `honest_volunteers.py`, and 8 honest leaps. The guard's own code replayed them.
 
 | Pause if a suspect is named, and | |
 | --- | --- |
-| the loss has jumped | No. Every honest run has a spike, and 11 of them a suspect. |
+| the loss has jumped | No. Every honest run has a spike, and 10 of them a suspect. |
 | a running mean of the loss makes three new highs | No, on paper. It goes on rising for a dozen steps after one leap. |
 | the mean of four steps makes three new highs | Not enough, on paper. The others' loss does rise while the model learns a heavy member's data. |
-| **the same, and the members' losses have not fallen in their weighted sum** | Chosen. Honest gradients lower that sum. It paused no honest trace, and all six in which the model was ruined. |
+| **the same, and the members' losses have not fallen in their weighted sum** | Chosen. Honest gradients lower that sum. It paused no honest trace, and all six ruinous ones in which nobody was suspended. |
 
 A script that negates its loss tells a loss that falls, so one of the other sign is left out of the sum. An edition or a rewind begins the trend anew. The finding is in the receipt, and the leader turns it into the ordinary control, as it does an archive's objection.
 
@@ -59,11 +59,12 @@ A slow ruin can outlast the volunteers' two checkpoints, so a rewind may need an
 | | zeros | never, 2.594 | 3, 2.597 |
 | | doubled weight | never, 2.571 | 21, 2.569 |
 | | flipped sign beside zeros | never, **3.41** | 22 and 3, paused in 53, 2.718 with the one peer left |
+| The same, bad from step 1 | flipped sign | | 49, 2.837 |
 | Four peers, bad from step 1 of 200 | times -10 | 6, **77.05** | 6, paused in 20 and rewound, 2.553, as without that peer |
 | Two stages of three, `--noise 0.05`, from step 50 of 150 | none | 2.646 | |
 | | times -10 | | 25, suspended in 33, 2.821 |
 | | zeros | never, 2.713 | 13, 2.658 |
-| | doubled weight | never, six aborts | 5, suspended in 11, at its third abort, 2.636 |
+| | doubled weight | never, six aborts | 5, suspended in 11, four aborts, 2.636 |
 | | flipped sign | 61, **3.80** | **not in 100**, 2.689 |
 | | flipped sign beside zeros | never, 2.749 | 58, 2.780 |
 | The same with `--microbatches 10`, from step 40 of 90 | none | | 2.803 |

@@ -9,7 +9,7 @@ The sample with the input x = v / r and the label θ·x - r has the loss L and t
 
 The two histories are equal in all that the guard sees, and it must treat them alike. So **a rule that keeps a fault out also keeps out some honest member, and a rule that spares every honest member lets every fault count.** All that can be chosen is where the line runs:
 
-- A leap of over 5 times, beside a loss like the others', is taken for a fault, as times -10 would wreck the model in six steps. So [an honest leap can be suspended](bugs/an-honest-leap-can-be-suspended.md). No average is wrong, and `reinstate` lets it back in as a newcomer.
+- A leap of over 5 times, beside a loss like the others', is taken for a fault, as times -10 would wreck the model within ten steps. So [an honest leap can be suspended](bugs/an-honest-leap-can-be-suspended.md). No average is wrong, and `reinstate` lets it back in as a newcomer.
 - All else that is odd is taken for honest work, and so [counts until it is revoked](bugs/attacks-that-look-like-honest-work.md). It is named, and [the run pauses](560-the-guard-gets-its-evidence.md) if the loss keeps rising.
 
 Both kinds of honest member occur in real training: entries [335](335-a-gradient-counts-whole.md) and [460](460-a-leap-and-its-loss.md) measured them.

@@ -23,7 +23,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
-- [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
 - [Without an archive, the first weights leave with their maker](no-archive-keeps-the-first-weights.md)
@@ -37,23 +36,21 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
 - [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
-- [An honest member whose data changes at once can be suspended](an-honest-leap-can-be-suspended.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
-- [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
 - [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
 - [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
 - [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
-- [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
-- [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
 
 ## Assumed, as no fix is possible
 
 Each has a proof that was checked a second time, a line among [the assumptions](../../docs/promises.md#what-all-of-them-assume), and a test that is expected to fail.
 
+- [An honest member whose data changes at once can be suspended](an-honest-leap-can-be-suspended.md)
+- [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
 - [A lone member with bad memory commits a wrong digest](lone-member-wrong-digest.md)
 - [A replica that hands in alone is believed](lone-replica-is-believed.md)
 - [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
@@ -206,6 +203,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: wrong answers
 
+- [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
 - [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
 - [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
 - [A trainer that checks no `result_sum` can read a damaged result](an-unchecked-result-can-be-damaged.md)
@@ -776,6 +774,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: other promises
 
+- [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
+- [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
 - [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [A replica that two had borne out went on dissenting](a-borne-out-follower-still-dissents.md)
 - [One member could choose the state's size that the planner counts on](a-claimed-size-reaches-the-planner.md)

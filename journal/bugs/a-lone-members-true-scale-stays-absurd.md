@@ -1,6 +1,6 @@
 # An honest member that was alone is refused as absurd once its partner falters
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** a model testing plain averages and the PyTorch wrapper from outside.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Since `132a38e7`, the fix of [a worse bug](a-refused-peer-left-alone-blunts-the-rule.md), a lone member that is over 1,000 times the usual scale never raises it. Two members only double it in each step. A voter that brings nothing stands for the stale scale, and the lower median sides with it.
 
-**Fix.** None was tried. One could freeze only a scale that two members have borne out, but no receipt records that. Or the first step in which two agree could set it outright, but one wild step of two would then blunt the rule for good.
+**Fix.** [Until three members have borne a scale out](../561-a-scale-is-borne-out.md), two that agree raise it at once to what the founder has long had.
 
-**Test.** `TestALoneMembersTrueScaleBecomesUsual`, marked.
+**Test.** `TestALoneMembersTrueScaleBecomesUsual`.

@@ -1,6 +1,6 @@
 # An honest member whose gradients leap, and whose loss does not, can be suspended
 
-**Open.** WRONG
+**Assumed.** WRONG: [no guard that keeps a wrong scale out can spare it](../562-what-no-guard-can-tell.md)
 
 **Found by** a model, while fixing [the joiner's case](an-honest-joiner-can-be-suspended.md).
 
@@ -15,5 +15,3 @@ The tests are `TestAMemberWhoseDataChangesAtOnceCountsInFullAndIsOnlyNamed` and 
 
 **What stays.** The new data has the usual loss, within a factor of 1.5, and still over 5 times the size. That took one repeated line, in batches of 4,096. Its member is told that it is suspended, and `status` says so.
 All that a peer reports is then as for noise or a wrong scale, and to spare it would spare those in every run. To tell them apart takes a second computation of the same samples, and so new messages.
-
-**Test**, marked as expected to fail: `TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended`.

@@ -50,8 +50,8 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
 | K45 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestNoOwnerHalvesItsSlices` |
 | K46 | partly fixed | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestFalseSumsAbortNoLateStep` |
-| K47 | open | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestAWrongSignIsKeptOut` |
-| K48 | open | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestAWrongSignIsKeptOut` |
+| K47 | assumed | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAFaultIsNamedForAsLongAsItGoesOn` |
+| K48 | assumed | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAFaultIsNamedForAsLongAsItGoesOn` |
 | K49 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestWildActivationsBesideOneNeighbourSuspendTheirSender` |
 | K50 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `test_a_wild_vector_is_kept_out_of_a_plain_average` |
 | K51 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestHalfOfTheVotersCannotCommitAResultThatIsNotFinite` |
@@ -127,7 +127,6 @@ The proofs and later finds that are not fixed.
 | --- | --- |
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
-| [An honest member whose gradients leap, and whose loss does not, can be suspended](../bugs/an-honest-leap-can-be-suspended.md) | `TestAMemberWhoseNewDataHasTheUsualLossIsNotSuspended` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered` |
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
@@ -135,11 +134,9 @@ The proofs and later finds that are not fixed.
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
 | [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
-| [An absurd gradient counts for good if its sender began the run alone](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) | `TestAFounderThatHasLongBeenAloneDoesNotMakeAnAbsurdNormUsual` |
 | [Once, a stage of four founders had only three](../bugs/a-founder-is-not-placed.md) | no test |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [Just after the upgrade of a disputed run, `export` trusts a wrong step](../bugs/an-upgraded-dispute-is-exported.md) | `TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint` |
-| [An honest member that was alone is refused as absurd once its partner falters](../bugs/a-lone-members-true-scale-stays-absurd.md) | `TestALoneMembersTrueScaleBecomesUsual` |

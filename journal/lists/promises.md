@@ -9,7 +9,7 @@ Models that had not written the code made these checks, on real processes. *D* i
 | P1 to P4, P10, P11, P18, P19, P22, P23, P28 to P30, P35, P36, P40 to P43, P45, P50 to P58, P69, P71, P116, P129, P130 | 4554ee63 | 14 storms of six minutes in 14 modes, with 1,564 faults, 7,963 averages recomputed, 644 pipeline steps and 1,076 checkpoints | Held |
 | P5, P6, P12, P27, P33, P44 | 4554ee63 | Those storms | **Broken**, and not traced: 18 of 8,128 rounds passed the deadline by over 2 s, 5 took over four deadlines, 7 aborted beside one peer's fault, and one recovery took 102 s. Nine commits had two disks while a member lacked the result. |
 | P140 to P142 | 4554ee63 | Six upgrades, from 15125bd6 and 6bd6e28e | Held |
-| P30, P104 | 4554ee63 | Trials of the guard and of streams | **Broken** in four ways: see [a lone member's scale](../bugs/a-lone-members-true-scale-stays-absurd.md) and [a loss of 0](../bugs/attacks-that-look-like-honest-work.md), which are open |
+| P30, P104 | 4554ee63 | Trials of the guard and of streams | **Broken** in four ways: see [a lone member's scale](../bugs/a-lone-members-true-scale-stays-absurd.md), since fixed, and [a loss of 0](../bugs/attacks-that-look-like-honest-work.md), for which norms now stand in |
 | P1 to P4, P8, P10, P18, P19, P22, P23, P35, P36, P41 to P43, P45, P50 to P57, P60, P64, P69, P71, P83, P97, P130 | 36a8419f | 16 storms in 15 modes, with 3,019 faults, 8,401 averages recomputed, 1,068 pipeline steps and 1,109 checkpoints | Held |
 | P5, P6, P12, P27, P33, P68 | 36a8419f | Those storms, and trials | **Broken:** 28 of 8,793 rounds passed the deadline by over 2 s. Three trials broke the rest, and are since fixed. |
 | P134, P140 to P142 | 36a8419f | Upgrades from all four older builds, with one and three coordinators, and nine documented programs of 15125bd6 | Held, but for a moved archive's backups, since fixed |
@@ -18,7 +18,7 @@ Models that had not written the code made these checks, on real processes. *D* i
 | P8, P101, P104 | 36a8419f | Trials of streams, moves and several trainers | **Broken** in eight ways, of which three are partly open. Six of 60 draws of streams differ, and were not traced. |
 | P1 to P4, P8, P10, P11, P18, P19, P22, P23, P35, P41 to P43, P45, P50 to P57, P60, P64, P69, P159 | 15e1788d | 27 storms, with 3,577 faults, 12,118 rounds, 11,077 averages recomputed and 3,516 pipeline steps | Held. 300 pipeline steps aborted. |
 | P5, P6, P12, P27 | 15e1788d | Those storms | **Broken:** 102 rounds passed the deadline, 24 by over 2 s. 48 aborts and 6 commits on too few disks were not fully traced. |
-| P30 | 15e1788d | Trials of absurd gradients | **Broken** [after a lone first step](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) and [beside zeros](../bugs/zeros-let-an-absurd-gradient-in.md), which is since fixed. |
+| P30 | 15e1788d | Trials of absurd gradients | **Broken** [after a lone first step](../bugs/a-lone-first-step-blunts-the-absurd-rule.md) and [beside zeros](../bugs/zeros-let-an-absurd-gradient-in.md), which are since fixed. |
 | P56, P62, P71, P130, P132, P134, P135 | 15e1788d | Two storms of an hour on tmpfs, with 13,958 commits, 969 exports, 27 restores, 75 rewinds and 1,191 damaged files; trials | The storms lost nothing, but **failed** as an archive refused five exports. A replaced archive **lost** a backup's weights, which is since fixed. |
 | P140 | 15e1788d | Upgrades from all four older builds | Held |
 | P93, P97, P103, P104, P123 | 15e1788d | Eight runs with 114 faults and 1,552 commits, and trials | Held in the runs. Two trials **broke** P104, and both are fixed. |
