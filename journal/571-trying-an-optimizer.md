@@ -10,7 +10,7 @@ one whose [moments were in no state](bugs/unsaved-moments-split-the-replicas.md)
 `vetting.check` judges by behaviour, and knows no names. It takes 32 steps on seeded gradients, three times over:
 
 1. Without a break, with a save after step 7.
-2. From that save, in an optimizer and a scheduler as they were built. Every step's weights and settings must be the same to the bit. If any attribute differs after the load, it goes on for 1,024 steps, as that may be a count.
+2. From that save, in an optimizer and a scheduler as they were built. Every step's weights and settings must be the same to the bit. If an attribute or a closure's variable differs after the load, it goes on for 1,024 steps, as that may be a count.
 3. With the last bit of half the gradients changed, and other random draws. Each kind of state must be within its sketch's tolerance. A thousandth of the values is left out, since Lion's signs flip and it is sound.
 
 It runs on a copy with the smallest tensors. A copy shares closures and globals with the original, so state that hides there is further on in the second run, and shows.

@@ -6,6 +6,7 @@ import threading
 
 import pytest
 import torch
+import transformers
 from torch import nn
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler, OneCycleLR
 
@@ -78,7 +79,7 @@ def late_count(optimizer, weight, _):
 
 def uncopyable(make):
     def with_lock(model):
-        (steppers := make(model))[0].lock = threading.Lock()
+        (steppers := make(model))[-1].lock = threading.Lock()
         return steppers
 
     return with_lock
@@ -103,6 +104,17 @@ def scheduled(schedule):
     return lambda model: [optimizer := torch.optim.AdamW(model.parameters()), schedule(optimizer)]
 
 
+class Hasty(Forgetful):
+    def get_lr(self):
+        self.count += 10
+        return super().get_lr()
+
+
+def late_lambda(optimizer):
+    calls = itertools.count()
+    return LambdaLR(optimizer, lambda _: 1 / (1 + (next(calls) > 700)))
+
+
 def counting_lambda(optimizer):
     calls = itertools.count(1)
     return LambdaLR(optimizer, lambda _: 1 / next(calls))
@@ -124,6 +136,8 @@ HIDING = {
     "one of several": lambda model: [[torch.optim.AdamW(model[0].parameters()), *in_an_attribute(model[1:])]],
     "a scheduler": scheduled(Forgetful),
     "a scheduler's closure": scheduled(counting_lambda),
+    "one that matters late": scheduled(late_lambda),
+    "a scheduler that cannot be copied": uncopyable(scheduled(Hasty)),
 }
 
 
@@ -179,6 +193,7 @@ SOUND = {
     "an inner optimizer that shares all": outer("state", "param_groups"),
     "one that computes in bfloat16": around_muon,
     "no copy": warming_up(uncopyable(in_the_state)),
+    "no rate": lambda model: [transformers.Adafactor(model.parameters())],
     "a short schedule": scheduled(lambda optimizer: OneCycleLR(optimizer, 0.1, total_steps=10)),
 }
 

@@ -211,12 +211,12 @@ def small_copy(part: Part, choose: Choice = smallest) -> tuple[checkpoint.Tensor
     stand_ins |= {id(weight): weights[names[id(weight)]] for weight in chosen}
     optimizer = twin_on(part.optimizer, stand_ins, set(chosen))
     # A schedule may be a method of the model or its trainer, which would be copied with it.
-    stand_ins |= {id(method): method for method in _lambdas(part.scheduler) if inspect.ismethod(method)}
+    stand_ins |= {id(method): method for method in lambdas_of(part.scheduler) if inspect.ismethod(method)}
     return weights, optimizer, copy.deepcopy(part.scheduler, stand_ins)
 
 
-def _lambdas(scheduler: Any) -> list[Any]:
-    inner = [function for each in getattr(scheduler, "_schedulers", ()) for function in _lambdas(each)]
+def lambdas_of(scheduler: Any) -> list[Any]:
+    inner = [function for each in getattr(scheduler, "_schedulers", ()) for function in lambdas_of(each)]
     return [*getattr(scheduler, "lr_lambdas", ()), *inner]
 
 

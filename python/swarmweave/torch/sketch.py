@@ -41,7 +41,7 @@ def kinds(part: Part) -> Kinds:
             for kind, value in part.optimizer.state.get(parameter, {}).items():
                 kept[str(kind)[:32]] += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
     groups = part.inherited["optimizer"]["groups"] if part.inherited else part.optimizer.param_groups
-    rates = [float(group.get("lr", 0)) for group in groups]
+    rates = [float(group.get("lr") or 0) for group in groups]
     found = {"weights": list(part.parameters().values()), "lr": as_tensors(rates)}
     for kind, values in sorted(kept.items()):
         if tensors := as_tensors(values):

@@ -4,6 +4,8 @@ A replica that restarts has only what a state saves, and one on another processo
 """
 
 import contextlib
+import inspect
+import itertools
 import tempfile
 import warnings
 from collections.abc import Callable, Iterator
@@ -29,6 +31,7 @@ SAMPLE, FLIPPED_SHARE = 1 << 14, 1e-3
 LASTING, NOISE = 1 / 8, 1 / 32  # the sizes of a gradient's two parts
 # These attributes are saved, or are torch's own notes.
 NOT_HIDDEN = {"state", "param_groups", "defaults", "optimizer", "step", "_opt_called"}
+COUNTS = (int, float, list, dict, itertools.count)  # what a class or a closure may count in
 
 Fresh = Callable[[], Part]  # gives the optimizer and the scheduler as they were built, which may end the last part
 
@@ -44,30 +47,26 @@ def check(part: Part) -> None:
         return Part(torch.nn.Module(), optimizer, scheduler)
 
     with warnings.catch_warnings(action="ignore"):
-        if is_known:
-            _try(copied, part, rounds=False, most_steps=LONG_STEPS)
-        elif _can_stand_in(copied, part):
-            _try(copied, part, rounds=True, most_steps=LONG_STEPS)
+        if _can_stand_in(copied, part):
+            _try(copied, part, is_known=is_known, most_steps=LONG_STEPS)
         else:
             with _lent(part) as itself:
-                _try(itself, part, rounds=True, most_steps=STEPS)
+                _try(itself, part, is_known=is_known, most_steps=STEPS)
 
 
-def _try(fresh: Fresh, part: Part, *, rounds: bool, most_steps: int) -> None:
+def _try(fresh: Fresh, part: Part, *, is_known: bool, most_steps: int) -> None:
+    names = " or ".join(map(name_of, ([] if is_known else [part.optimizer]) + members(part.scheduler)))
     try:
         step = _first_step_that_a_load_changes(fresh, most_steps)
-        excess = _worst_rounding(fresh) if rounds and step is None else None
+        excess = None if is_known or step else _worst_rounding(fresh)
     except Error:  # the state cannot be saved
         raise
     except Exception as error:
-        if not rounds:  # a scheduler may hold what cannot be copied
-            return
         raise Error(
-            f"{name_of(part.optimizer)} fails in a rehearsal of its steps, with a save and a load ({error!r}), so no "
-            "peer could join or restart: its step must need only gradients, and load_state_dict must restore it"
+            f"{names} fails in a rehearsal of its steps, with a save and a load ({error!r}), so no peer could join "
+            "or restart: its step must need only gradients, and load_state_dict must restore it"
         ) from error
     if step is not None:
-        names = " or ".join(name_of(each) for each in ([part.optimizer] if rounds else []) + members(part.scheduler))
         raise Error(
             f"{names} keeps something that its state_dict and load_state_dict do not bring back: in a rehearsal, step "
             f"{step} came out otherwise after a save and a load. A peer that restarts would train another model. Keep "
@@ -131,9 +130,15 @@ def _first_step_that_a_load_changes(fresh: Fresh, most_steps: int) -> int | None
 
 
 def _attributes(part: Part) -> str:
+    """A digest of the places where a count could hide."""
     steppers = [*members(part.optimizer), *members(part.scheduler)]
     own = [{k: v for k, v in vars(each).items() if k not in NOT_HIDDEN and "_hooks" not in k} for each in steppers]
-    return extended("", own)
+    shared = [value for each in steppers if not is_torchs(each) for value in vars(type(each)).values()]
+    for function in filter(inspect.isfunction, [*shared, *rehearsal.lambdas_of(part.scheduler)]):
+        with contextlib.suppress(ValueError):  # a variable has no value yet
+            outer = inspect.getclosurevars(inspect.unwrap(function))
+            shared += [*outer.nonlocals.values(), *outer.globals.values()]
+    return extended("", [own, [value for value in shared if isinstance(value, COUNTS)]])
 
 
 def _worst_rounding(fresh: Fresh) -> tuple[str, float, float] | None:
