@@ -255,6 +255,9 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A run's terms](540-a-runs-terms.md)
 - [The archive is a witness, and what no witness can do](541-the-archive-is-a-witness.md)
 - [Sign the bytes that are sent, and forge no heartbeat](542-bytes-that-are-signed.md)
+- [No step and no export rests on one machine](550-two-machines.md)
+- [Three things that no rule can end](551-what-no-rule-can-end.md)
+- [The best checkpoints stay](552-the-best-checkpoints-stay.md)
 - [The guard gets its evidence](560-the-guard-gets-its-evidence.md)
 - [A scale is borne out by three](561-a-scale-is-borne-out.md)
 - [What no guard can tell](562-what-no-guard-can-tell.md)

@@ -34,34 +34,30 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
-- [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
 - [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
-- [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
 - [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
 - [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
 
 ## Assumed, as no fix is possible
 
-Each has a proof that was checked a second time, a line among [the assumptions](../../docs/promises.md#what-all-of-them-assume), and a test that is expected to fail.
+Each has an argument, and a line among [the assumptions](../../docs/promises.md#what-all-of-them-assume).
 
 - [An honest member whose data changes at once can be suspended](an-honest-leap-can-be-suspended.md)
 - [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
-- [A lone member with bad memory commits a wrong digest](lone-member-wrong-digest.md)
-- [A replica that hands in alone is believed](lone-replica-is-believed.md)
 - [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
 - [A mishap within the tolerance passes for rounding](small-mishap-passes-for-rounding.md)
 - [A member that is away for long never gets its step's result](missed-commit-is-lost.md)
-- [A step can be committed to one disk](three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](two-bad-disks.md)
 - [The organiser's word for an old disk loses receipts](a-forced-old-disk-loses-receipts.md)
 
 ## Fixed: lost data
 
+- [A step can be committed to one disk](three-disks-can-be-one.md)
 - [An archive's old files can keep a lone member's step on one disk](old-files-delay-a-deposit.md)
 - [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](an-ended-round-misses-a-new-archive.md)
 - [A backup that lost its last answer said to rely on the one before, which had lost its weights](a-backups-last-answer-is-lost.md)
@@ -204,6 +200,10 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 ## Fixed: wrong answers
 
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
+- [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
+- [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)
+- [A lone member with bad memory commits a wrong digest](lone-member-wrong-digest.md)
+- [A replica that hands in alone is believed](lone-replica-is-believed.md)
 - [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
 - [A trainer that named no state could ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
 - [A trainer that checks no `result_sum` can read a damaged result](an-unchecked-result-can-be-damaged.md)

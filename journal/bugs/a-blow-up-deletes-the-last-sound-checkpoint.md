@@ -8,8 +8,8 @@
 
 **Cause.** The stall made an extra checkpoint, which counted as one of the last two.
 
-**Fix.** The first settled checkpoint of each of the last two intervals stays as well. A run that commits wrecked steps for two whole intervals still needs an archive to go back.
+**Fix.** The first settled checkpoint of each of the last two intervals stays as well. Wrecked steps for two whole intervals still pushed it out, until [the best checkpoints stayed too](../552-the-best-checkpoints-stay.md).
 
-**Test.** `TestTheCheckpointsOfStallsPushNoRegularOneOut`.
+**Test.** `TestTheCheckpointsOfStallsPushNoRegularOneOut`, `TestNoNumberOfWreckedStepsCostsTheLastSoundCheckpoints`.
 
 **Cost.** After a pause or a stall, custodians hold up to two more states.

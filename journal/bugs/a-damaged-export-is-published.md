@@ -8,8 +8,8 @@
 
 **Cause.** Nothing read the folder again.
 
-**Fix.** The list has the digests of the last export's files, which are checked before each command. An export that fails is written and evaluated again, and stays until then.
+**Fix.** The list has the digests of the last export's files, which are checked before each command, and after the upload. An export that fails is written and evaluated and published again, and stays until then.
 
-**Test.** `TestAnExportThatIsDamagedWhileItWaitsIsWrittenAgain`.
+**Test.** `TestAnExportThatIsDamagedWhileItWaitsIsWrittenAgain`, `TestAnExportThatIsDamagedDuringItsUploadIsPublishedAgain`.
 
-**Cost.** Three more reads of each export. A command may add files, but no longer change the export's own. Damage during an upload is not seen.
+**Cost.** Four more reads of each export. A command may add files, but no longer change the export's own. Damage during an upload is public until the next has replaced it.

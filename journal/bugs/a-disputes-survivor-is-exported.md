@@ -1,6 +1,8 @@
 # The survivor of a disagreement gets a checkpoint, and `export` gives it
 
-**Open.** WRONG
+**Fixed** in production, by [the rule of two machines](../550-two-machines.md). WRONG
+
+No survivor is settled or exported there, whatever the leader remembers, and the marked test now passes. What is left below holds for a trial, whose organiser has chosen to believe one machine.
 
 **Found by** a model testing from outside.
 

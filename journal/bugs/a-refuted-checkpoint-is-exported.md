@@ -21,3 +21,5 @@ If the member had gone, nobody even compared the two.
 **Limits.** The record stays if it is the only way to its step, or an edition has begun on it. What was exported or published before anybody differed is not taken back, and `--offline` asks no ledger.
 `status` goes by the archive's files again once it names no disagreement, and so may offer a step that `export` refuses.
 A new leader may write the record again, which is [another bug](a-disputes-survivor-is-exported.md).
+
+These limits are a trial's. Under [the rule of two machines](../550-two-machines.md), no such file is exported or published in the first place.

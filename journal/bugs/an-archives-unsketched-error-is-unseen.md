@@ -14,4 +14,4 @@
 
 **Cost.** Unless a member has the same bytes, each of the archive's checkpoints waits for a comparison. Two keys in league can pause the run, or have volunteers write a checkpoint within the audit's tolerance.
 
-**What is left.** Beside fewer than two members that can compare, the archive is [one machine that checks itself](lone-replica-is-believed.md).
+**Beside one member**, a trial's archive checks only itself. In production that member is its checker, by [the rule of two machines](../550-two-machines.md) (`TestAnArchivesErrorThatOnlyItsOneMemberCanSeeIsNotExported`).

@@ -1,6 +1,8 @@
 # A lone member with bad memory commits a wrong digest
 
-**Assumed.** WRONG
+**Fixed** in production, by [the rule of two machines](../550-two-machines.md). WRONG
+
+The second disk hashes what it fetches, so the test now passes there. A machine that garbles its own contribution [cannot be told from an honest one](../551-what-no-rule-can-end.md#a-gradient-that-one-machine-gets-wrong), alone or not. The rest of this file is from before that rule.
 
 **Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
 

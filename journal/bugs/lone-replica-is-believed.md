@@ -1,6 +1,8 @@
 # A replica that hands in alone is believed
 
-**Assumed.** WRONG
+**Fixed** in production, by [the rule of two machines](../550-two-machines.md). WRONG
+
+One machine's state is never settled or exported there (`TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer`). That its gradient counts [cannot be ended](../551-what-no-rule-can-end.md#a-gradient-that-one-machine-gets-wrong), and the marked test is gone. The rest of this file is from before that rule.
 
 **Found by** a reviewer of [an earlier fix](vote-lost-with-leader.md).
 

@@ -1,6 +1,6 @@
 # A member that is away for long never gets its step's result
 
-**Assumed.** PROMISE
+**Assumed.** PROMISE. [The argument](../551-what-no-rule-can-end.md#a-result-for-a-member-that-is-away) says why it cannot be ended, and the marked test is gone.
 
 **Found by** the review of `394f3b0`.
 

@@ -19,8 +19,13 @@
 | `custody` 960001089, `custody --heavy` 980001261 | A peer that has left is given a slice as an attendant. | Not traced. |
 | `custody --target` 960005518 | The archive is said to delete its only file of a step. | It drops a second file of that state, and keeps the first. The judge does not count the one that an old disk has brought back. |
 
-These failed earlier, and now pass with no fix that is known to be theirs, so their causes may remain: `states --heavy` 704000323 (two differ, and neither can replay), 714001481 (a step commits with one copy after all lose power)
-and 610022117 (the judge takes a large state's interval for a small one's); `states --heavy --target` 714003154 (one key is believed beside a member that was moved before it had saved);
+These failed earlier, and now pass with no fix that is known to be theirs, so their causes may remain: `states --heavy` 704000323 (two differ, and neither can replay)
+and 610022117 (the judge takes a large state's interval for a small one's);
 `states` 610008283 (two keys write a checkpoint beside an archive). `states --editions` 710001413, of that last kind, was not run again.
+
+Two more were traced at their old commits:
+
+- `states --heavy` 714001481 committed with one copy after all lost power. It fails at the parent of `283d83a3` and passes at it, which is [its fix](a-waking-member-lets-one-disk-commit.md).
+- `states --heavy --target` 714003154 fails at `c080e2a8`. Of three members of step 1, one was moved before it had saved, and one was a forger that the organiser revoked. After 30 s the third's true state was written as one machine's, and not settled. The mover had loaded another stage's state, and had none to give. That can still happen, and [a production run exports no such file](../550-two-machines.md).
 
 **Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep`, `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` and each case of `TestOtherSeedsWithStates` are expected to fail.

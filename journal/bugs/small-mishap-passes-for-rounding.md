@@ -1,6 +1,6 @@
 # A mishap within the tolerance passes for rounding
 
-**Assumed.** WRONG
+**Assumed.** WRONG. [The argument](../551-what-no-rule-can-end.md#a-mishap-within-the-tolerance) says why it cannot be ended, and the marked test is gone.
 
 **Found by** a reviewer of [an earlier fix](skipped-update-looks-like-rounding.md).
 

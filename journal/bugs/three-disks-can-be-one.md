@@ -1,6 +1,8 @@
 # A step can be committed to one disk
 
-**Assumed.** LOSS
+**Fixed** in production, by [the rule of two machines](../550-two-machines.md). LOSS
+
+A trial still commits to one disk, as its organiser has chosen. The test is now `TestNoStepOfAProductionRunCommitsToOneDisk`. The rest of this file is from before that rule.
 
 **With an archive this is fixed (K6).** [It counts](../311-members-and-disks.md) while it is silent, slow or full, and the stage waits: see `TestASmallStageBeginsNoRoundUntilItsArchiveIsReady` and `TestARoundWhoseArchiveFailsItAbortsAtTheDeadline`.
 What follows is the earlier account. It still holds for a run with no archive.

@@ -9,7 +9,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K3 | assumed | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestOldImagesWaitForTheArchiveAndItShowsThemUp` |
 | K4 | fixed | [The first coordinator's old disk is believed while it is alone](../bugs/a-founders-old-disk-is-a-second-bad-one.md) |  |
 | K5 | assumed | [The organiser's word for an old disk loses receipts](../bugs/a-forced-old-disk-loses-receipts.md); [A `--force` that was left in a variable held at every start](../bugs/force-holds-at-every-start.md) | `TestAForcedOldDiskGoesOnFromWhatAMajorityHas` |
-| K6 | partly fixed | [A step can be committed to one disk](../bugs/three-disks-can-be-one.md) | `TestNoStepCommitsToFewerThanThreeDisks` |
+| K6 | fixed | [A step can be committed to one disk](../bugs/three-disks-can-be-one.md) |  |
 | K7 | fixed | [A verdict that waited for the other stages committed on no disk, or with a revoked peer](../bugs/barrier-holds-a-stale-verdict.md) |  |
 | K8 | fixed | [Step 1 of a stage of two did not wait for an archive that the conductor had yet to advise](../bugs/pair-does-not-wait-for-a-new-conductors-archive.md) |  |
 | K9 | fixed | [Without an archive, a stage's steps went with its few workers](../bugs/resting-peers-keep-no-copy.md) |  |
@@ -30,9 +30,9 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K24 | fixed | [The guard suspended a volunteer with other data](../bugs/guard-suspends-an-honest-shard.md) |  |
 | K25 | fixed | [The guard cut a heavy newcomer's weight](../bugs/guard-changes-an-honest-average.md) |  |
 | K26 | fixed | [Replicas in doubt trained on](../bugs/replicas-in-doubt-train-on.md) |  |
-| K27 | open | [A lone member with bad memory commits a wrong digest](../bugs/lone-member-wrong-digest.md) | `TestALoneMembersWrongDigestIsNotCommitted` |
-| K28 | partly fixed | [A replica that hands in alone is believed](../bugs/lone-replica-is-believed.md) | `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut` |
-| K29 | open | [A mishap within the tolerance passes for rounding](../bugs/small-mishap-passes-for-rounding.md) | `TestAMishapWithinTheToleranceIsRefused` |
+| K27 | fixed | [A lone member with bad memory commits a wrong digest](../bugs/lone-member-wrong-digest.md) |  |
+| K28 | fixed | [A replica that hands in alone is believed](../bugs/lone-replica-is-believed.md) |  |
+| K29 | assumed | [A mishap within the tolerance passes for rounding](../bugs/small-mishap-passes-for-rounding.md) |  |
 | K30 | partly fixed | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md); [One key was believed alone, though a member that had been moved had saved the step](../bugs/a-moved-members-save-was-ignored.md) |  |
 | K31 | fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) |  |
 | K32 | fixed | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) |  |
@@ -106,7 +106,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K100 | open | [A joiner fetches no result until it has a seat](../bugs/a-joiner-fetches-nothing-without-a-seat.md) | `TestAJoinerGetsAMissedResultBeforeItHasASeat` |
 | K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` |
 | K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
-| K103 | partly fixed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
+| K103 | assumed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) |  |
 | K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | `TestANewLeaderDoesNotDealALostRepeatAgain` |
 | K105 | fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
@@ -128,7 +128,6 @@ The proofs and later finds that are not fixed.
 | [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
-| [The survivor of a disagreement gets a checkpoint, and `export` gives it](../bugs/a-disputes-survivor-is-exported.md) | `TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered` |
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
@@ -139,4 +138,3 @@ The proofs and later finds that are not fixed.
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
-| [Just after the upgrade of a disputed run, `export` trusts a wrong step](../bugs/an-upgraded-dispute-is-exported.md) | `TestAnOlderReleasesObjectionReachesBackToItsLastOwnCheckpoint` |

@@ -22,7 +22,7 @@ Models that had not written the code made these checks, on real processes. *D* i
 | P56, P62, P71, P130, P132, P134, P135 | 15e1788d | Two storms of an hour on tmpfs, with 13,958 commits, 969 exports, 27 restores, 75 rewinds and 1,191 damaged files; trials | The storms lost nothing, but **failed** as an archive refused five exports. A replaced archive **lost** a backup's weights, which is since fixed. |
 | P140 | 15e1788d | Upgrades from all four older builds | Held |
 | P93, P97, P103, P104, P123 | 15e1788d | Eight runs with 114 faults and 1,552 commits, and trials | Held in the runs. Two trials **broke** P104, and both are fixed. |
-| P53 | a6b0732b | Trials of two volunteers that disagree | **Broken** in two ways, of which [one is open](../bugs/a-disputes-survivor-is-exported.md) |
+| P53 | a6b0732b | Trials of two volunteers that disagree | **Broken** in two ways, of which [one is left in a trial](../bugs/a-disputes-survivor-is-exported.md) |
 | P71, P130 | 2dc75685 | Trials of old and damaged disks, and of missed audits | **Broken** in three ways, all since fixed |
 | P1 to P4, P7, P8, P18, P19, P22, P23, P35, P36, P38 | e8499618 | 17 storms in 13 modes, with 2,232 faults, 8,515 rounds and 8,029 averages recomputed | Held |
 | P10, P50, P52, P55, P63, P69, P83, P90, P129, P159 | e8499618 | Those storms: 28,590 states and 1,137 checkpoints, some of 135 MB | Held, P159 by the whole tensor's error only |
