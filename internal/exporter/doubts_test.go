@@ -197,10 +197,10 @@ func TestAnOlderReleasesScriptIsWaitedForThoughItHasNotedNoObjection(t *testing.
 // whyNot is what `export` says of the newest model.
 func (a *archive) whyNot() error {
 	model, verdict, err := exporter.Choose(a.Context(), a.Store, archivestore.Choice{}, a.Ledger)
-	defer model.Close()
 	if err != nil {
 		return err
 	}
+	defer model.Close()
 	return exporter.Refusal(model, verdict)
 }
 
