@@ -120,7 +120,7 @@ func (l *leader) judgeProposal(entry step.Entry) {
 		case t == nil: // an entry that this leader has yet to read has ended the step
 		case r.Commit != nil:
 			judgeFinding(r, func(stage int) step.Round { return t.rounds[stage].Round })
-		case r.Abort != nil && !(r.Abort.Cause == step.Cancelled && t.isDoomed):
+		case r.Abort != nil && (r.Abort.Cause != step.Cancelled || !t.isDoomed):
 			able := make([]bool, l.Stages)
 			for _, n := range l.slots {
 				able[n.Stage] = able[n.Stage] || n.isAble(r.Key)

@@ -80,7 +80,7 @@ var largeScopes = []scope{
 	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | omission | death, mostFaults: 2, atOnce: uploads | writes | letters},
 	{name: "a goodbye and a death", crew: "ff ff", microbatches: 1, allows: goodbye | death, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
 	{name: "two open steps, any fault with the leader", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
-	{name: "two open steps, any fault among workers", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers | passes},
+	{name: "two open steps, any fault among workers", crew: "kk k", microbatches: 1, steps: 2, window: 2, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers | passes},
 	{name: "two open steps of one stage, any two faults", crew: "ko", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | writes},
 	{name: "trainers that contribute once, any two faults", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 2, atOnce: betweenWorkers | passes, inOrder: true},
 	{name: "the rival, two faults", crew: "kk kk", microbatches: 2, forgo: 0.5, allows: death | takeover | dropping, mostFaults: 2, atOnce: withLeader | reports},

@@ -69,7 +69,8 @@ func (w *Worker) Next(state uint64) (Task, bool) {
 		}
 		if s.isDue() {
 			// A trainer that contributes once forgets the earlier steps with that.
-			if s.counting == 0 && !(w.config.Once && slices.ContainsFunc(w.sheets[:i], (*sheet).hasOpenSum)) {
+			wouldLoseASum := w.config.Once && slices.ContainsFunc(w.sheets[:i], (*sheet).hasOpenSum)
+			if s.counting == 0 && !wouldLoseASum {
 				return s.contribute(), true
 			}
 			continue
