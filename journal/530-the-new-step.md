@@ -44,7 +44,7 @@ The design's other departures:
 A run has one log of **entries**. The ledger stores an entry only as the successor of the one before. A leader has one proposal at a time, made from the stored table, and writes it until some entry of that number is stored.
 So a write may fail, be repeated, or land after its leader has died. It then changes exactly the table for which it was made, or nothing. The step's safety does not even need leaders to take turns.
 
-An entry has a record for each step that it touches. A record does these, in this order:
+An entry has a record for each step that it touches. The first has the step's shape, as a plan may change the batch. A record does these, in this order:
 
 1. **Seats** workers.
 2. **Fences** seats. A fenced seat holds nothing, and owes only the cells of the contributions that the fence spares.

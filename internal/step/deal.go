@@ -23,18 +23,18 @@ type taker struct {
 }
 
 // deal returns the record that opens a step, or none while some stage has no worker.
-func (s *Step) deal(key Key, roster [][]Candidate, earlier []*Step) []Record {
-	r := Record{Key: key}
-	takers := make([][]taker, s.Stages)
+func (s *Step) deal(key Key, shape Shape, roster [][]Candidate, earlier []*Step) []Record {
+	r := Record{Key: key, Shape: shape}
+	takers := make([][]taker, shape.Stages)
 	for stage := range takers {
 		if takers[stage] = s.takers(roster[stage], nil); len(takers[stage]) == 0 {
 			return nil
 		}
-		level(takers[stage], earlier, s.Width(stage))
+		level(takers[stage], earlier, shape.Width(stage))
 	}
-	for position := range s.Positions() {
-		stage, first := s.Cell(position, 0)
-		s.divide(&r, stage, span(first, first+s.Microbatches), takers[stage])
+	for position := range shape.Positions() {
+		stage, first := shape.Cell(position, 0)
+		s.divide(&r, stage, span(first, first+shape.Microbatches), takers[stage])
 	}
 	return []Record{r}
 }

@@ -12,6 +12,8 @@ type Entry struct {
 // A Record is what an entry does to one step. It opens the step if its key names that entry.
 type Record struct {
 	Key
+	// Shape is set in the record that opens it.
+	Shape Shape
 	// Seats are new, and take the next numbers.
 	Seats  []Seating
 	Fences []Fence

@@ -8,9 +8,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/assert"
 )
 
-// Config is the same for all of a run's leaders.
+// Config is a leader's policy. The tables do not depend on it.
 type Config struct {
-	Shape
 	// Depth is how many steps may be open. A step's base is at most so many steps before it, so 1 is a run without overlap.
 	Depth int
 	// Patience is how long the oldest step may compute without getting further.
@@ -37,13 +36,9 @@ type Queue struct {
 // New returns a queue as it was just before the entry Oldest, when no step after decided was open.
 // A new leader gives it that entry and all later ones, before anything else.
 func New(config Config, decided, oldest uint64) *Queue {
-	assert.That(config.Depth > 0 && config.Stages > 0 && config.Microbatches > 0 && oldest > 0, "a step has cells, and room in the queue")
-	q := &Queue{config: config, version: oldest - 1, decided: decided}
-	q.wait()
-	return q
+	assert.That(config.Depth > 0 && oldest > 0, "the queue has room for a step, and entries count from 1")
+	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}}
 }
-
-func (q *Queue) wait() { q.waiting = &Step{table: newTable(q.config.Shape)} }
 
 // Oldest returns New's arguments for the next leader. Earlier entries may be deleted.
 func (q *Queue) Oldest() (decided, oldest uint64) {
@@ -115,9 +110,8 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 	for _, r := range entry.Records {
 		if r.Entry == entry.Number {
 			assert.That(r.Step == q.decided+uint64(len(q.open))+1, "steps open in order")
-			q.waiting.beginComputing(r.Key)
-			q.open = append(q.open, q.waiting)
-			q.wait()
+			q.waiting.beginComputing(r.Key, r.Shape)
+			q.open, q.waiting = append(q.open, q.waiting), &Step{}
 		}
 		switch s := q.find(r.Key); {
 		case s == nil: // a new leader reads past the last records of steps that are decided
@@ -198,12 +192,13 @@ func (q *Queue) Tick(now time.Time, world World) {
 
 // opening returns the record that deals the waiting step, or none if that must wait longer.
 func (q *Queue) opening(world World, key Key) []Record {
-	plan, mayOpen := world.Plan(key.Step, key.Base)
+	plan, shape, mayOpen := world.Plan(key.Step, key.Base)
 	if !mayOpen {
 		return nil
 	}
+	assert.That(shape.Stages > 0 && shape.Microbatches > 0, "a step has cells")
 	key.Plan = plan
-	return q.waiting.deal(key, world.Roster(key), q.open)
+	return q.waiting.deal(key, shape, world.Roster(key), q.open)
 }
 
 // conclude returns the oldest step's outcome in place of its repairs, if it has one. A receipt waits while a member's

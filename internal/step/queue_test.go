@@ -23,12 +23,14 @@ type bench struct {
 
 func newBench(t *testing.T, depth int) *bench {
 	b := &bench{t: t, rates: map[uint64]float64{0: 10, 1: 10, 2: 10, 3: 10}}
-	b.Queue = New(Config{Shape: Shape{Stages: 2, Microbatches: 100}, Depth: depth, Patience: time.Minute}, 0, 1)
+	b.Queue = New(Config{Depth: depth, Patience: time.Minute}, 0, 1)
 	b.tick()
 	return b
 }
 
-func (b *bench) Plan(_, _ uint64) (uint64, bool) { return 1, true }
+func (b *bench) Plan(_, _ uint64) (uint64, Shape, bool) {
+	return 1, Shape{Stages: 2, Microbatches: 100}, true
+}
 
 func (b *bench) Round(_ Key, stage int) Round { return b.rounds[stage] }
 

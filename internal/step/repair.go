@@ -69,7 +69,7 @@ func (s *seat) fence(isListed, needsAll bool, round Round) Fence {
 	}
 	switch {
 	case s.contradicts || !isWithin(s.counted, s.owes):
-		f.Fault, f.Spared = Contradiction, nil
+		return Fence{Seat: s.Number, Fault: Contradiction}
 	case !isEmpty(f.Refused):
 		f.Fault = Refusal
 	case isDropped:

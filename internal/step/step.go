@@ -92,9 +92,9 @@ func (s *Step) review() {
 	}
 }
 
-func (s *Step) beginComputing(key Key) {
+func (s *Step) beginComputing(key Key, shape Shape) {
 	assert.That(s.phase == Waiting, "a step is opened once")
-	s.key, s.phase = key, Computing
+	s.key, s.table, s.phase = key, newTable(shape), Computing
 }
 
 func (s *Step) beginReducing() {
@@ -134,7 +134,7 @@ func (s *Step) isOpen() bool { return s.phase > Waiting && s.phase < Committed }
 func (s *Step) age(passed time.Duration) {
 	done := 0
 	for _, seat := range s.seats {
-		done += seat.counted.CountWithout() + seat.contributed.CountWithout()
+		done += 2*seat.owes.CountWithout() - seat.left() - seat.owes.CountWithout(seat.contributed)
 	}
 	if done > s.mostDone {
 		s.mostDone, s.still = done, 0

@@ -7,8 +7,8 @@ import (
 
 // A World is what the conductor knows beside the reports. The queue asks at each tick, and keeps no answer.
 type World interface {
-	// Plan says under which plan a step would be computed on a base, and whether it may open now.
-	Plan(step, base uint64) (plan uint64, ok bool)
+	// Plan says under which plan and in which shape a step would be computed on a base, and whether it may open now.
+	Plan(step, base uint64) (plan uint64, shape Shape, ok bool)
 	// Roster lists, by stage, the workers that may have a part in a step. Whoever has a seat and is not listed is fenced,
 	// so a new leader must list those that it has yet to hear. A worker has the same stage throughout a step.
 	//

@@ -213,7 +213,7 @@ func (s *search) newLeader() *leaderMachine {
 		view.isIdle = len(q.Open()) == 0
 		return view
 	}
-	return &leaderMachine{fresh: func() *step.Queue { return step.New(s.config, 0, 1) }, apply: s.applyToLeader, look: look}
+	return &leaderMachine{fresh: func() *step.Queue { return step.New(s.config.Config, 0, 1) }, apply: s.applyToLeader, look: look}
 }
 
 func (s *search) applyToLeader(q *step.Queue, input leaderInput) (news []step.Worker) {
@@ -261,7 +261,9 @@ type seenWorld struct {
 	sight
 }
 
-func (w seenWorld) Plan(number, _ uint64) (uint64, bool) { return 1, number <= uint64(max(1, w.steps)) }
+func (w seenWorld) Plan(number, _ uint64) (uint64, step.Shape, bool) {
+	return 1, w.config.Shape, number <= uint64(max(1, w.steps))
+}
 
 func (w seenWorld) Roster(step.Key) [][]step.Candidate {
 	roster := make([][]step.Candidate, w.config.Stages)

@@ -6,6 +6,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/step"
 )
 
+// Rules are what a step must keep to.
+type Rules struct {
+	step.Shape
+	step.Config
+}
+
 // A story is what the ledger says of one step. The judge takes only the fences and the outcome from it. What is in a sum,
 // it has from the trainers.
 type story struct {
@@ -53,7 +59,7 @@ func (s story) isVoid(sum *sum) bool {
 }
 
 // judge checks one step, at any moment, against the sums that all trainers have ever made.
-func judge(config step.Config, s story, sums []*sum) {
+func judge(config Rules, s story, sums []*sum) {
 	sums = slices.DeleteFunc(slices.Clone(sums), func(sum *sum) bool { return sum.key != s.key })
 	tally(config, slices.DeleteFunc(slices.Clone(sums), s.isVoid), "is in two sums that are not fenced")
 	if s.receipt == nil {
@@ -76,7 +82,7 @@ func judge(config step.Config, s story, sums []*sum) {
 }
 
 // tally says, by position and microbatch, which cells are in the sums.
-func tally(config step.Config, sums []*sum, twice string) [][]bool {
+func tally(config Rules, sums []*sum, twice string) [][]bool {
 	has := make([][]bool, config.Stages, config.Stages+1)
 	if config.Ring {
 		has = append(has, nil)
@@ -95,7 +101,7 @@ func tally(config step.Config, sums []*sum, twice string) [][]bool {
 	return has
 }
 
-func judgeBatch(config step.Config, s story, has [][]bool) {
+func judgeBatch(config Rules, s story, has [][]bool) {
 	missing, forgone := 0, make([]int, len(has))
 	for microbatch := range config.Microbatches {
 		isMissing := s.receipt.Missing.Has(microbatch)
@@ -130,7 +136,7 @@ func judgeBatch(config step.Config, s story, has [][]bool) {
 }
 
 // judgeOrder checks that the ledger's last entry opens and decides steps in order, and on bases that exist.
-func judgeOrder(config step.Config, decided uint64, entry step.Entry) (nowDecided uint64) {
+func judgeOrder(config Rules, decided uint64, entry step.Entry) (nowDecided uint64) {
 	for _, r := range entry.Records {
 		switch {
 		case r.Commit != nil || r.Abort != nil:

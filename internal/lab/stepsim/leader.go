@@ -131,7 +131,10 @@ func (l *leader) judgeProposal(entry step.Entry) {
 }
 
 // Plan has a new one for every few steps.
-func (w *world) Plan(number, _ uint64) (uint64, bool) { return 1 + number/3, true }
+func (w *world) Plan(number, _ uint64) (uint64, step.Shape, bool) {
+	plan := 1 + number/3
+	return plan, w.rulesOf(plan).Shape, true
+}
 
 func (w *world) Roster(key step.Key) [][]step.Candidate {
 	roster := make([][]step.Candidate, w.Stages)

@@ -114,7 +114,7 @@ func TestSearch(t *testing.T) {
 
 type search struct {
 	scope
-	config  step.Config
+	config  Rules
 	stageOf []int
 	leader  *leaderMachine
 	workers []*workerMachine
@@ -143,7 +143,7 @@ func newSearch(scope scope) *search {
 	s := &search{
 		scope: scope, appended: map[[2]id]id{}, graves: map[[3]id]id{},
 		judged: map[[mostWorkers + 1]id]standing{}, visited: map[uint64]bool{}, seed: maphash.MakeSeed(),
-		config: step.Config{Shape: step.Shape{Stages: len(stages), Microbatches: scope.microbatches, Ring: scope.ring}, Depth: max(1, scope.steps), Forgo: scope.forgo},
+		config: Rules{step.Shape{Stages: len(stages), Microbatches: scope.microbatches, Ring: scope.ring}, step.Config{Depth: max(1, scope.steps), Forgo: scope.forgo}},
 	}
 	for stage, word := range stages {
 		for _, kind := range word {

@@ -21,7 +21,9 @@ import (
 
 // A Setup is one run.
 type Setup struct {
-	step.Config
+	Rules
+	// IsVaried has every other plan take half as many microbatches again.
+	IsVaried bool
 	Seed     uint64
 	Steps    int
 	Machines []Machine
@@ -62,8 +64,9 @@ func Storm(seed uint64) Setup {
 	r := rand.New(rand.NewPCG(seed, 0))
 	sometimes := func(most float64) float64 { return float64(r.IntN(2)) * most * r.Float64() }
 	s := Setup{
-		Config: step.Config{Shape: step.Shape{Stages: 1 + r.IntN(4), Microbatches: 1 + r.IntN(30)}, Depth: 1 + r.IntN(3), Patience: 5 * time.Minute},
-		Seed:   seed, Steps: 12, OneWayS: [][]float64{{0.001, 0.1}, {0.1, 0.001}},
+		Rules:    Rules{step.Shape{Stages: 1 + r.IntN(4), Microbatches: 1 + r.IntN(30)}, step.Config{Depth: 1 + r.IntN(3), Patience: 5 * time.Minute}},
+		IsVaried: true,
+		Seed:     seed, Steps: 12, OneWayS: [][]float64{{0.001, 0.1}, {0.1, 0.001}},
 		ActivationValues: 2e4, VectorValues: 1e6, StateBits: 2e7, NoticeS: 0.3 + 3*r.Float64(), RetryS: 1, WindowS: 3 * r.Float64(), Misjudged: 0.5,
 		Faults: Faults{
 			Deaths: sometimes(2), Goodbyes: sometimes(2), Restarts: sometimes(1), Pauses: sometimes(2), Freezes: sometimes(1), NaNs: sometimes(1),
@@ -95,8 +98,8 @@ func FromScenario(sc *scenario.Scenario, leastUpMbit, efficiency float64) (Setup
 		return Setup{}, errors.New("the scenario has no step to time: give its work `microbatches` and `activation_values`")
 	}
 	s := Setup{
-		Config: step.Config{Shape: step.Shape{Stages: work.Stages, Microbatches: work.Microbatches}, Depth: 1, Patience: scenario.Seconds(work.DeadlineS)},
-		Seed:   sc.Seed, Steps: work.Rounds, LeaderSite: sc.Network.SiteIndex(sc.CoordinatorSites[0]),
+		Rules: Rules{step.Shape{Stages: work.Stages, Microbatches: work.Microbatches}, step.Config{Depth: 1, Patience: scenario.Seconds(work.DeadlineS)}},
+		Seed:  sc.Seed, Steps: work.Rounds, LeaderSite: sc.Network.SiteIndex(sc.CoordinatorSites[0]),
 		ActivationValues: float64(work.ActivationValues), VectorValues: float64(work.Values()), StateBits: 8e6 * work.StateMB,
 		NoticeS: 3, RetryS: 10, WindowS: 6, Faults: Faults{Deaths: sc.Churn.PercentPerMinute / 100},
 	}
@@ -137,6 +140,14 @@ func (s *Setup) Validate() error {
 		return errors.New("the notice, the window and the efficiency must be above 0")
 	}
 	return nil
+}
+
+func (s *Setup) rulesOf(plan uint64) Rules {
+	rules := s.Rules
+	if s.IsVaried && plan%2 == 0 {
+		rules.Microbatches += rules.Microbatches / 2
+	}
+	return rules
 }
 
 // place gives each machine, the fastest first, to the stage that can do least. Then it lines the stages up by site.

@@ -157,7 +157,7 @@ func (w *world) store(entry step.Entry) (isStored bool) {
 		return false
 	}
 	w.ledger = append(w.ledger, entry)
-	judgeOrder(w.Config, w.decided, entry)
+	judgeOrder(w.Rules, w.decided, entry)
 	w.tally.Entries++
 	for _, r := range entry.Records {
 		w.say("entry %d: %s", entry.Number, describe(r))
@@ -188,7 +188,7 @@ func (w *world) decide(r step.Record) {
 			w.close(key)
 		}
 	} else {
-		w.count(r.Commit)
+		w.count(r.Commit, w.rulesOf(r.Plan).Microbatches)
 	}
 	t.Steps++
 	t.Seconds += w.now - w.decidedAt
@@ -202,11 +202,11 @@ func (w *world) decide(r step.Record) {
 	}
 }
 
-func (w *world) count(receipt *step.Receipt) {
+func (w *world) count(receipt *step.Receipt, microbatches int) {
 	t, missing := &w.tally, receipt.Missing.CountWithout()
 	t.Commits++
 	t.Shortened += min(1, missing)
-	t.Microbatches += w.Microbatches - missing
+	t.Microbatches += microbatches - missing
 	t.ReceiptBytes += receiptBytes(receipt)
 	for _, members := range receipt.Members {
 		for i, c := range members {
@@ -226,7 +226,7 @@ func (w *world) close(key step.Key) {
 		sums = append(sums, n.trainer.sums...)
 		n.trainer.sums = slices.DeleteFunc(n.trainer.sums, func(s *sum) bool { return s.key == key })
 	}
-	judge(w.Config, storyOf(w.ledger, key), sums)
+	judge(w.rulesOf(key.Plan), storyOf(w.ledger, key), sums)
 	w.tally.Passes += w.tries[key].passes
 	delete(w.tries, key)
 }
