@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator"
@@ -48,13 +51,17 @@ type setCommand struct {
 	Edition            *uint64        `env:"-" placeholder:"NUMBER" help:"Go on with the code and the recipe of an earlier edition, or call off the one that is coming."`
 	LeastVersion       *string        `env:"-" placeholder:"VERSION" help:"Peers of an older release of swarmweave end, and say so."`
 	Production         bool           `env:"-" help:"End a trial, or an earlier release's terms: a step then needs two disks, and an export two computations."`
-	Coordinators       *uint32        `env:"-" placeholder:"1" help:"With --production, in a run that has one: accept that receipts rest on its machine."`
+	// This one has, as init's settings often name it. It only confirms a number, and counts only with --production.
+	Coordinators *uint32 `placeholder:"1" help:"With --production, in a run that has one: accept that receipts rest on its machine."`
 }
 
-func (c setCommand) Run(ctx context.Context) error {
+func (c setCommand) Run(ctx context.Context, cli *kong.Context) error {
 	change := controls.Change{
 		Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor, Microbatches: c.Microbatches, Noise: c.Noise, Target: c.Target,
-		BackTo: c.Edition, LeastVersion: c.LeastVersion, Coordinators: c.Coordinators,
+		BackTo: c.Edition, LeastVersion: c.LeastVersion,
+	}
+	if c.Production || slices.ContainsFunc(cli.Path, func(given *kong.Path) bool { return given.Flag != nil && given.Flag.Name == "coordinators" }) {
+		change.Coordinators = c.Coordinators
 	}
 	if c.Production {
 		change.Terms = pb.Terms_TERMS_PRODUCTION.Enum()
