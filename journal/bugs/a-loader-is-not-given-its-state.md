@@ -10,6 +10,6 @@
 
 **Fix.** `Opener` loads the states itself, and builds the loaders again if they came too early.
 
-**Tests.** `test_a_loader_gets_its_state_though_the_module_has_asked_for_the_number_of_steps`, `test_a_loader_gets_its_state_between_epochs_too`.
+**Since.** [No state is loaded, and the skipped batches are checked](../570-a-stream-resumes-provably.md): `test_a_stream_goes_on_though_the_module_has_asked_for_the_number_of_steps`.
 
 **Cost.** In the first case, `train_dataloader` is called twice.

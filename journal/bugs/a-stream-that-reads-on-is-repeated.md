@@ -10,6 +10,6 @@
 
 **Fix.** It reads the earlier epochs that the limit has cut.
 
-**Test.** `test_a_stream_that_reads_on_through_short_epochs_does_so_after_a_restart`.
+**Since.** [Such a stream is refused](../570-a-stream-resumes-provably.md): `test_a_stream_that_reads_on_through_short_epochs_is_refused`.
 
 **Cost.** With such a limit, a restart reads all earlier batches, also of a stream that begins anew in each epoch.
