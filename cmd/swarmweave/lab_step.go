@@ -20,6 +20,7 @@ type labStepCommand struct {
 	Churn       *float64 `group:"With a scenario" help:"The percentage of workers that die in a minute, in place of its own."`
 	Goodbyes    float64  `group:"With a scenario" help:"The percentage that say goodbye in a minute."`
 	Slowdowns   float64  `group:"With a scenario" help:"The percentage whose trainers become 2 to 20 times slower for 20 s, in a minute."`
+	Jams        float64  `group:"With a scenario" help:"The percentage whose uplinks do so, and unknown to the leader."`
 	Depth       *int     `group:"With a scenario" help:"How many steps may be open: else 2 with overlap, and 1 without."`
 	Notice      float64  `group:"With a scenario" default:"3" help:"The seconds after which a death is noticed."`
 	Window      float64  `group:"With a scenario" default:"6" help:"The seconds of microbatches that may be under way."`
@@ -69,11 +70,11 @@ func (c labStepCommand) setups() (func(seed uint64) stepsim.Setup, error) {
 	if c.Churn != nil {
 		s.Deaths = *c.Churn / 100
 	}
-	s.Goodbyes, s.Slowdowns = c.Goodbyes/100, c.Slowdowns/100
+	s.Goodbyes, s.Slowdowns, s.Jams = c.Goodbyes/100, c.Slowdowns/100, c.Jams/100
 	s.NoticeS, s.WindowS, s.Misjudged, s.Forgo = c.Notice, c.Window, c.Misjudged, c.Forgo
 	if c.WholeTrips {
 		for i := range s.Machines {
-			s.Machines[i].Deterministic, s.Machines[i].KeptBytes = false, 0
+			s.Machines[i].HasMasks, s.Machines[i].KeptBytes = true, 0
 		}
 	}
 	if err := s.Validate(); err != nil {

@@ -12,6 +12,7 @@ type account struct {
 	contributions        []Contribution
 	yielded, leftOut     Set
 	refused              Set
+	queued               int
 
 	isHeard, isClosed, hasFailed, contradicts bool
 }
@@ -20,6 +21,7 @@ func (s *seat) hear(a Account) {
 	s.isHeard = true
 	s.isClosed = s.isClosed || a.Closed
 	s.hasFailed = s.hasFailed || a.Failed
+	s.queued = a.Queued
 	s.counted.AddAll(a.Counted)
 	s.refused.AddAll(a.Refused.Intersect(s.holds))
 	for _, c := range a.Contributions {
@@ -55,3 +57,42 @@ func (s *seat) left() int { return s.owes.CountWithout(s.counted) }
 
 // offered has the cells that the seat has yielded, and still holds.
 func (s *seat) offered() Set { return s.yielded.Intersect(s.holds) }
+
+// A complaint is about the parcel that a seat has sent for one of its cells.
+type complaint struct{ seat, cell int }
+
+// A witness is a seat under one grant. A stage's only worker is two if it has tried again.
+type witness struct {
+	seat    int
+	granted uint64
+}
+
+// hearRejections takes a second witness against a parcel as its sender's own refusal. After the first, another worker tries.
+func (s *Step) hearRejections(seat *seat, rejected Share) {
+	for cell := range rejected.Cells.Intersect(seat.offered()).All() {
+		position, microbatch := s.Place(seat.stage, cell)
+		for _, beside := range []int{position - 1, position + 1} {
+			sender := s.holder(beside, microbatch)
+			if sender == nil || sender.Number != rejected.Seat {
+				continue
+			}
+			_, own := s.Cell(beside, microbatch)
+			about, by := complaint{sender.Number, own}, witness{seat.Number, seat.granted}
+			if first, isKnown := s.complaints[about]; !isKnown {
+				s.complaints[about] = by
+			} else if first != by {
+				sender.refused.Add(own)
+			}
+		}
+	}
+}
+
+// hear takes the account of a seat that is not fenced.
+func (s *Step) hear(seat *seat, a Account) {
+	seat.hear(a)
+	for _, rejected := range a.Rejected {
+		if a.Granted == seat.granted {
+			s.hearRejections(seat, rejected)
+		}
+	}
+}

@@ -183,8 +183,8 @@ func (c *chaos) settle() {
 	c.turn(l)
 	c.turn(l)
 	for _, p := range c.peers {
-		if !p.isDead && len(p.graphs)+len(p.open)+p.KeptBytes() > 0 {
-			c.failf("all is over, and %v has %d graphs, %d sums and %d bytes", p.id, len(p.graphs), len(p.open), p.KeptBytes())
+		if !p.isDead && len(p.graphs)+len(p.open)+p.BytesKept() > 0 {
+			c.failf("all is over, and %v has %d graphs, %d sums and %d bytes", p.id, len(p.graphs), len(p.open), p.BytesKept())
 		}
 	}
 }
@@ -393,7 +393,7 @@ func (c *chaos) peer(id step.Worker) *peer {
 
 func (c *chaos) start(id step.Worker, stage int) {
 	p := &peer{c: c, id: id, stage: stage, hasMasks: c.hasMasks && c.IntN(2) == 0, graphs: map[pass]graph{}, open: map[desk]*sum{}}
-	p.Worker = worker.New(id, worker.Config{Deterministic: !p.hasMasks, Once: c.IntN(5) == 0, KeptBytes: []int{0, 40, 1 << 20}[c.IntN(3)]})
+	p.Worker = worker.New(id, worker.Config{Once: c.IntN(5) == 0, KeptBytes: []int{0, 40, 1 << 20}[c.IntN(3)]})
 	c.peers = append(c.peers, p)
 }
 
@@ -486,7 +486,7 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 	if task.Kind == worker.Contribute {
 		s := p.open[at.desk]
 		delete(p.open, at.desk)
-		p.c.sums[step.ID{Worker: p.id, Serial: task.Serial}] = s
+		p.c.sums[step.ID{Worker: p.id, Seat: task.Seat, Serial: task.Serial}] = s
 		return worker.Result{Weight: s.weight}
 	}
 	if hasGraph != (task.Kind == worker.Backward) {
@@ -506,7 +506,9 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 	switch {
 	case task.Kind == worker.Forward:
 		p.graphs[at] = g
-		return pack(value, value)
+		result = pack(value, value)
+		result.IsRepeatable = !p.hasMasks
+		return result
 	case task.Kind == worker.Backward && binary.LittleEndian.Uint64(task.Data[8:]) != g.input*g.factor:
 		p.c.failf("%v has the gradient of another forward pass for %+v", p.id, task)
 	case task.Counts:

@@ -19,16 +19,16 @@ type Seat struct {
 	Number int
 }
 
-// An ID names a contribution.
+// An ID names a contribution. The seat makes it unique in its step, even if the worker uses a serial again.
 type ID struct {
 	Worker
+	Seat   int
 	Serial uint64
 }
 
 // A Contribution is one vector: the sum of the gradients of some cells. It is whole or absent, and never changes.
 type Contribution struct {
 	ID
-	Seat   int
 	Cells  Set
 	Weight float64
 }
@@ -90,6 +90,11 @@ type Account struct {
 	// Yielded has cells for which it will run no pass, unless it is granted more. LeftOut has those of them whose
 	// microbatches its trainer wants all stages to do without.
 	Yielded, LeftOut Set
+	// Rejected has those of them for which a neighbour has sent a parcel that is not fit to compute with.
+	Rejected []Share
+	// Queued counts what waits for the worker itself: tasks for its trainer, to which its peer adds the parcels for its link.
+	// It alone may shrink. It tells a seat that is slow from those that wait for it.
+	Queued int
 	// Closed says that it will run no more passes in this step.
 	Closed bool
 	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.

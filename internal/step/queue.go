@@ -30,6 +30,7 @@ type Queue struct {
 	// proposal stands until an entry of its number is stored. A write that seems to have failed may still land.
 	proposal *Entry
 	ended    []Worker // whose assignments have ended, and who have not been told
+	limits   limits
 	tickedAt time.Time
 }
 
@@ -37,7 +38,7 @@ type Queue struct {
 // A new leader gives it that entry and all later ones, before anything else.
 func New(config Config, decided, oldest uint64) *Queue {
 	assert.That(config.Depth > 0 && oldest > 0, "the queue has room for a step, and entries count from 1")
-	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}}
+	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}, limits: limits{}}
 }
 
 // Oldest returns New's arguments for the next leader. Earlier entries may be deleted.
@@ -66,7 +67,7 @@ func (q *Queue) Hear(report Report) {
 	for _, account := range report.Steps {
 		if s := q.find(account.Key); s != nil {
 			if seat := s.seatOf(report.From); seat != nil && seat.Number == account.Seat {
-				seat.hear(account)
+				s.hear(seat, account)
 			}
 		}
 	}
@@ -112,6 +113,7 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 			assert.That(r.Step == q.decided+uint64(len(q.open))+1, "steps open in order")
 			q.waiting.beginComputing(r.Key, r.Shape)
 			q.open, q.waiting = append(q.open, q.waiting), &Step{}
+			q.limits.relax()
 		}
 		switch s := q.find(r.Key); {
 		case s == nil: // a new leader reads past the last records of steps that are decided
@@ -162,12 +164,15 @@ func (q *Queue) Tick(now time.Time, world World) {
 	}
 	entry, decided, open := Entry{Number: q.version + 1}, q.decided, len(q.open)
 	for i, s := range q.open {
-		roster, rounds := world.Roster(s.key), s.hearRounds(world)
+		roster, rounds := q.limits.apply(world.Roster(s.key)), s.hearRounds(world)
 		s.review()
+		if i == 0 {
+			s.age(passed)
+			s.watch(passed, roster, q.limits)
+		}
 		s.advise(roster, i == 0)
 		r, abort := s.repair(roster, rounds, q.config.Forgo)
 		if i == 0 {
-			s.age(passed)
 			r = s.conclude(r, abort, q.config.Patience, rounds)
 		}
 		switch {
@@ -198,7 +203,7 @@ func (q *Queue) opening(world World, key Key) []Record {
 	}
 	assert.That(shape.Stages > 0 && shape.Microbatches > 0, "a step has cells")
 	key.Plan = plan
-	return q.waiting.deal(key, shape, world.Roster(key), q.open)
+	return q.waiting.deal(key, shape, q.limits.apply(world.Roster(key)), q.open)
 }
 
 // conclude returns the oldest step's outcome in place of its repairs, if it has one. A receipt waits while a member's

@@ -38,7 +38,7 @@ func (b *bench) Roster(Key) [][]Candidate {
 	roster := make([][]Candidate, 2)
 	for peer := range uint64(4) {
 		if rate, isThere := b.rates[peer]; isThere {
-			roster[peer/2] = append(roster[peer/2], Candidate{Worker{Peer: peer}, rate})
+			roster[peer/2] = append(roster[peer/2], Candidate{Worker: Worker{Peer: peer}, Rate: rate})
 		}
 	}
 	return roster
@@ -63,7 +63,7 @@ func (b *bench) say(peer uint64, account Account) {
 }
 
 func (b *bench) sum(peer, serial uint64, cells Set, weight float64) Contribution {
-	return Contribution{ID{Worker{Peer: peer}, serial}, b.assignment(peer).Seat.Number, cells, weight}
+	return Contribution{ID{Worker{Peer: peer}, b.assignment(peer).Seat.Number, serial}, cells, weight}
 }
 
 // finish has every worker contribute all that it owes, and the rounds average that.
@@ -132,6 +132,33 @@ func TestAnImpossibleAccountIsFenced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASerialThatIsUsedAgainDoesNotPassForAnOldResult(t *testing.T) {
+	b := newBench(t, 1)
+	first, second := b.sum(0, 1, b.assignment(0).Owes, 1), b.sum(1, 1, b.assignment(1).Owes, 1)
+	b.finish(1, 1, 1, 1)
+	b.rounds[0].Delivered, b.rounds[0].Refused = []Contribution{first, second}, []ID{second.ID}
+	b.say(0, Account{Failed: true})
+	b.tick()
+	b.say(0, Account{Contributions: []Contribution{b.sum(0, 1, second.Cells, 1)}})
+	if b.tick(); len(b.ended) > 0 || b.Open()[0].Phase() != Reducing {
+		t.Fatal("the step should wait for a result without the refused contribution")
+	}
+}
+
+func TestADoomedStepAbortsWhenItsTurnComes(t *testing.T) {
+	b := newBench(t, 2)
+	b.tick()
+	b.Open()[1].Doom(Abort{Cause: Tainted})
+	b.finish(1, 1, 1, 1)
+	b.tick()
+	b.tick()
+	if receipt, _ := b.ended[0].Outcome(); receipt == nil {
+		t.Fatal("the earlier step should commit")
+	}
+	b.ended = b.ended[1:]
+	b.wantAbort(Tainted, "")
 }
 
 func TestNobodySpeaksForAnotherSeat(t *testing.T) {
@@ -226,8 +253,8 @@ func TestAReceiptMustBeOneBatch(t *testing.T) {
 	check := func(missing Set, first, second []Set) error {
 		r := Receipt{Members: make([][]Contribution, 2), Forgone: make([]Set, 2), Missing: missing}
 		for stage, sets := range [][]Set{first, second} {
-			for _, cells := range sets {
-				r.Members[stage] = append(r.Members[stage], Contribution{Cells: cells})
+			for i, cells := range sets {
+				r.Members[stage] = append(r.Members[stage], Contribution{ID: ID{Seat: stage, Serial: uint64(i)}, Cells: cells})
 			}
 		}
 		return r.Check(shape)

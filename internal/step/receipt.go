@@ -10,15 +10,16 @@ func (r *Receipt) Check(shape Shape) error {
 	if missing := r.Missing.CountWithout(); 2*missing > shape.Microbatches {
 		return fmt.Errorf("%d of %d microbatches are missing, and a step needs half", missing, shape.Microbatches)
 	}
-	weights, isWhole := make([]float64, shape.Stages), true
+	weights, isWhole, isListed := make([]float64, shape.Stages), true, map[ID]bool{}
 	for stage := range shape.Stages {
 		var covered Set
 		covered.AddAll(r.Forgone[stage])
 		for _, member := range r.Members[stage] {
-			if overlap(member.Cells, covered) {
+			if overlap(member.Cells, covered) || isListed[member.ID] {
 				return fmt.Errorf("stage %d has counted a microbatch twice", stage)
 			}
 			covered.AddAll(member.Cells)
+			isListed[member.ID] = true
 			weights[stage] += member.Weight
 		}
 		if !areEqual(covered, without(span(0, shape.Width(stage)), shape.cellsOf(stage, r.Missing))) {

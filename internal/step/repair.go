@@ -20,7 +20,11 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 		var offered Set
 		for _, number := range row.seats {
 			seat := s.seat(number)
-			fence := seat.fence(isListed[seat.Worker], !yieldsStand, rounds[stage])
+			var needed Set
+			if !yieldsStand {
+				needed = s.leftOutTwice(seat)
+			}
+			fence := seat.fence(isListed[seat.Worker], needed, rounds[stage])
 			if overlap(fence.Refused, row.refused) {
 				return r, abortf(RefusedTwice, "two workers of stage %d got no sound gradient from one microbatch: check the data, the model and the learning rate", stage)
 			}
@@ -42,7 +46,7 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 		if takers := s.takers(roster[stage], r.Fences); len(takers) > 0 {
 			r.Yields = append(r.Yields, yields...)
 			s.divide(&r, stage, vacant, quickest(takers, vacant.CountWithout()))
-		} else if offered.AddAll(row.unheld); s.isNeeded(offered) {
+		} else if offered.AddAll(row.unheld); !s.mayGetATaker(roster[stage], r.Fences) && s.isNeeded(offered) {
 			return r, abortf(NoWorker, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
 		}
 	}
@@ -50,12 +54,10 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 }
 
 // fence returns the one that a seat needs now. Its Fault is 0 if it needs none.
-// NeedsAll says that the step cannot do without what the seat's trainer has left out.
-func (s *seat) fence(isListed, needsAll bool, round Round) Fence {
+// Needed has the cells that its trainer has left out, and that the step cannot do without.
+func (s *seat) fence(isListed bool, needed Set, round Round) Fence {
 	f := Fence{Seat: s.Number, Refused: slices.Clone(s.refused)}
-	if needsAll {
-		f.Refused.AddAll(s.leftOut.Intersect(s.holds))
-	}
+	f.Refused.AddAll(needed)
 	isDropped := false
 	for _, c := range s.contributions {
 		switch {
@@ -74,7 +76,7 @@ func (s *seat) fence(isListed, needsAll bool, round Round) Fence {
 		f.Fault = Refusal
 	case isDropped:
 		f.Fault = Undelivered
-	case s.hasFailed:
+	case s.hasFailed || s.pace.isStalled:
 		f.Fault = Failure
 	case !isListed && !s.isFenced():
 		f.Fault = Absence
@@ -92,6 +94,15 @@ func (s *seat) forgoes(f Fence, most int) Set {
 		return nil
 	}
 	return void
+}
+
+// mayGetATaker reports whether some worker lacks nothing but a rate, as when all of a stage's trainers pause to evaluate.
+func (s *Step) mayGetATaker(candidates []Candidate, fences []Fence) bool {
+	later := slices.Clone(candidates)
+	for i := range later {
+		later[i].Rate = 1
+	}
+	return len(s.takers(later, fences)) > 0
 }
 
 // isNeeded reports whether some stage is known to lack the microbatch of one of these cells.

@@ -1,16 +1,21 @@
 package step
 
-// A step does without a microbatch if a trainer has left it out, or if the step is shortened and the first stage has not begun it.
+// A step does without a microbatch if trainers have left it out twice, or if the step is shortened and the first stage has not begun it.
 // No stage can take one out of its sum. So all are advised to shed it, and it is skipped once all have.
 
 // mayLose counts the microbatches that the step can still do without.
 func (s *Step) mayLose() int { return s.Microbatches/2 - s.skipped.CountWithout() }
 
+// leftOutTwice returns a seat's cells that are. The first time may be the fault of one machine, such as its memory.
+func (s *Step) leftOutTwice(seat *seat) Set {
+	return seat.leftOut.Intersect(seat.holds).Intersect(s.stages[seat.stage].retried)
+}
+
 // unwanted returns the microbatches that are being given up.
 func (s *Step) unwanted() Set {
 	var cells Set
 	for _, seat := range s.seats {
-		cells.AddAll(seat.leftOut.Intersect(seat.holds))
+		cells.AddAll(s.leftOutTwice(seat))
 		if s.isShortened && seat.stage == 0 {
 			cells.AddAll(seat.offered())
 		}

@@ -47,6 +47,8 @@ type Step struct {
 	doom        *Abort
 	isShortened bool
 
+	complaints map[complaint]witness
+
 	mostDone int           // the most progress that there has been, so that a repair never restarts the clock
 	still    time.Duration // since then
 }
@@ -95,6 +97,7 @@ func (s *Step) review() {
 func (s *Step) beginComputing(key Key, shape Shape) {
 	assert.That(s.phase == Waiting, "a step is opened once")
 	s.key, s.table, s.phase = key, newTable(shape), Computing
+	s.complaints = map[complaint]witness{}
 }
 
 func (s *Step) beginReducing() {
@@ -134,7 +137,7 @@ func (s *Step) isOpen() bool { return s.phase > Waiting && s.phase < Committed }
 func (s *Step) age(passed time.Duration) {
 	done := 0
 	for _, seat := range s.seats {
-		done += 2*seat.owes.CountWithout() - seat.left() - seat.owes.CountWithout(seat.contributed)
+		done += seat.done()
 	}
 	if done > s.mostDone {
 		s.mostDone, s.still = done, 0

@@ -23,6 +23,8 @@ type stage struct {
 	// Cells that are skipped are in neither of these.
 	unheld, unowed   Set
 	refused, forgone Set
+	// retried has the cells that a trainer has left out, and that have been granted anew. Only this leader knows.
+	retried Set
 }
 
 type seat struct {
@@ -38,6 +40,7 @@ type seat struct {
 	advice Advice
 	// shedAt is its rate when it was last found to be behind, or 0.
 	shedAt float64
+	pace   pace
 }
 
 func (s *seat) isFenced() bool { return s.fault != 0 }
@@ -83,7 +86,7 @@ func (t *table) apply(entry uint64, r Record) {
 func (t *table) fence(f Fence) {
 	s := t.seat(f.Seat)
 	s.fault, s.hasNews = max(s.fault, f.Fault), true
-	s.account = account{}
+	s.account, s.pace = account{}, pace{}
 	for _, spared := range f.Spared {
 		s.note(spared)
 	}
@@ -120,10 +123,10 @@ func (t *table) skip(microbatches Set) {
 
 func (t *table) grant(entry uint64, s *seat, cells Set) {
 	assert.That(!s.isFenced(), "a fenced seat is granted nothing")
-	s.granted, s.yielded, s.leftOut, s.advice = entry, nil, nil, Advice{}
 	for cell := range cells.All() {
 		t.seatAt(s.stage, cell, s.Number)
 	}
+	s.granted, s.yielded, s.leftOut, s.advice = entry, nil, nil, Advice{}
 }
 
 // charge has holders owe the cells that nobody does.
@@ -140,6 +143,9 @@ func (t *table) charge(row *stage) {
 func (t *table) seatAt(stage, cell, number int) {
 	row := &t.stages[stage]
 	if old := t.seat(int(row.holders[cell])); old != nil {
+		if old.leftOut.Has(cell) {
+			row.retried.Add(cell)
+		}
 		old.holds.Remove(cell)
 		old.hasNews = true
 	}

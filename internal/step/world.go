@@ -21,12 +21,14 @@ type World interface {
 // A Candidate is a worker that is present.
 type Candidate struct {
 	Worker
-	// Rate is the microbatches a second that its trainer and its link can carry. It is 0 for a worker that is to get none,
-	// and to shed those that it has: one that rests, leaves, has no trainer or a late one, or will not have the step's base state.
+	// Rate is the microbatches a second that its trainer and its link can carry. It is 0 while its trainer takes no tasks.
+	// It is then given nothing and sheds what it has, but a stage that has nobody else waits for it.
 	Rate float64
+	// IsExcused says the same for the whole step, so nobody waits: it rests, leaves, or will not have the step's base state.
+	IsExcused bool
 }
 
-func (c Candidate) works() bool { return c.Rate > 0 && c.Rate <= math.MaxFloat32 }
+func (c Candidate) works() bool { return !c.IsExcused && c.Rate > 0 && c.Rate <= math.MaxFloat32 }
 
 // A Round is what a stage's commit.Round has come to. It reports, and decides nothing about the step.
 type Round struct {

@@ -20,15 +20,19 @@ const (
 	finishes
 	refuses
 	leavesOut
+	poisons
 	leaves
 	fails
 	retries
+	shuns
 
 	hears
 	learns
 	shortens
 	ticks
 )
+
+var mishaps = map[event]worker.Result{refuses: {IsRefused: true}, leavesOut: {IsLeftOut: true}, poisons: {Data: poison}}
 
 // A letter is a request or a parcel.
 type letter struct {
@@ -102,14 +106,17 @@ type workerMachine = machine[*volunteer, workerInput, workerOutput, workerView]
 
 func nameOf(i int) step.Worker { return step.Worker{Peer: uint64(i), Incarnation: 1} }
 
-func (s *search) newWorker(i int, config worker.Config) *workerMachine {
+func (s *search) newWorker(i int, kind kind) *workerMachine {
 	fresh := func() *volunteer {
-		v := &volunteer{once: config.Once, worker: worker.New(nameOf(i), config), trainer: newTrainer(nameOf(i), s.stageOf[i], s.config.Stages, !config.Deterministic)}
+		v := &volunteer{once: kind.Once, worker: worker.New(nameOf(i), kind.Config), trainer: newTrainer(nameOf(i), s.stageOf[i], s.config.Stages, kind.hasMasks)}
 		v.worker.Window = max(1, s.window)
 		return v
 	}
 	look := func(v *volunteer) workerView {
 		report, refusedIn, isLeaving, closedThrough := v.worker.Report(), v.refusedIn, v.isLeaving, v.closedThrough
+		for i := range report.Steps {
+			report.Steps[i].Queued = 0 // it matters only as time passes
+		}
 		return workerView{
 			report: s.reports.id(report), sums: s.sums.id(v.trainer.sums), made: s.made.id(v.made), version: report.Version,
 			task: v.task,
@@ -123,6 +130,10 @@ func (s *search) newWorker(i int, config worker.Config) *workerMachine {
 
 func (s *search) applyToWorker(v *volunteer, input workerInput) (output workerOutput) {
 	switch w := v.worker; input.event {
+	case shuns:
+		for _, peer := range w.Awaited() {
+			w.Shun(peer)
+		}
 	case obeys:
 		w.Obey(s.orders.at(input.id))
 	case receives:
@@ -136,8 +147,8 @@ func (s *search) applyToWorker(v *volunteer, input workerInput) (output workerOu
 			v.made = append(v.made, contribution{v.task.Key, *c})
 		}
 		v.task = nil
-	case refuses, leavesOut:
-		w.Done(*v.task, worker.Result{IsRefused: input.event == refuses, IsLeftOut: input.event == leavesOut})
+	case refuses, leavesOut, poisons:
+		w.Done(*v.task, v.trainer.runBadly(*v.task, mishaps[input.event]))
 		v.refusedIn, v.task = append(v.refusedIn, v.task.Key), nil
 	case leaves:
 		w.Leave()
@@ -272,9 +283,7 @@ func (w seenWorld) Roster(step.Key) [][]step.Candidate {
 		if w.slow>>i&1 == 1 {
 			candidate.Rate = 0.01
 		}
-		if w.resting>>i&1 == 1 {
-			candidate.Rate = 0
-		}
+		candidate.IsExcused = w.resting>>i&1 == 1
 		if w.unlisted>>i&1 == 0 {
 			roster[stage] = append(roster[stage], candidate)
 		}

@@ -8,6 +8,9 @@ import (
 // A machine that is lost begins to fetch its state after this long.
 const rejoinS = 5
 
+// A slowdown, a jam or a cut lasts this long.
+const slowForS = 20
+
 func (w *world) scheduleFaults() {
 	// Each takes a number between 0 and 1 for its particulars.
 	ofWorkers := []struct {
@@ -21,7 +24,10 @@ func (w *world) scheduleFaults() {
 		{"is paused", w.Pauses, w.pause},
 		{"has its trainer freeze", w.Freezes, w.freeze},
 		{"will compute a NaN", w.NaNs, func(n *node, _ float64) { n.mishap = worker.Result{IsRefused: true} }},
-		{"will leave a microbatch out", w.Omissions, func(n *node, _ float64) { n.mishap = worker.Result{IsLeftOut: true} }},
+		{"will leave some microbatches out", w.Omissions, func(n *node, draw float64) { n.mishap, n.mishaps = worker.Result{IsLeftOut: true}, int(20*draw*draw) }},
+		{"will send a NaN on", w.Poisons, func(n *node, _ float64) { n.mishap = worker.Result{Data: poison} }},
+		{"has its uplink jammed", w.Jams, w.jam},
+		{"is cut off from a neighbour", w.Cuts, w.cut},
 		{"slows down", w.Slowdowns, w.slowDown},
 		{"has its trainer do something else", w.Breaks, w.takeBreak},
 		{"has a contribution put out, if it has one", w.Drops, w.drop},
@@ -36,7 +42,12 @@ func (w *world) scheduleFaults() {
 		})
 	}
 	w.atRandom(w.Takeovers, w.depose)
-	w.atRandom(w.Shortenings, func() { w.withOpenStep("is shortened", (*step.Step).Shorten) })
+	w.atRandom(w.Shortenings, func() {
+		w.withOpenStep("is shortened", func(s *step.Step) {
+			w.tries[s.Key()].isShortened = true
+			s.Shorten()
+		})
+	})
 	w.atRandom(w.Dooms, func() {
 		w.withOpenStep("is cancelled", func(s *step.Step) {
 			w.tries[s.Key()].isDoomed = true
@@ -110,18 +121,30 @@ func (w *world) freeze(n *node, draw float64) {
 
 // slowDown makes the trainer up to twenty times slower for a while. Its reports show that after a second.
 func (w *world) slowDown(n *node, draw float64) {
-	const forS = 20
 	change := func(slowness float64) {
 		n.slowness = slowness
 		w.after(1, n.estimate)
 	}
 	change(2 + 18*draw*draw)
-	w.after(forS, func() { change(1) })
+	w.after(slowForS, func() { change(1) })
+}
+
+// jam does the same to the uplink, and the conductor never learns of it.
+func (w *world) jam(n *node, draw float64) {
+	n.jam = 2 + 18*draw*draw
+	w.after(slowForS, func() { n.jam = 1 })
+}
+
+// cut has all that a neighbour sends to a worker lost for a while.
+func (w *world) cut(n *node, draw float64) {
+	if awaited := n.core.Awaited(); len(awaited) > 0 {
+		n.cutFrom, n.cutAt, n.cutUntil = awaited[int(draw*float64(len(awaited)))], w.now, w.now+slowForS
+	}
 }
 
 // takeBreak has the trainer ask for no tasks for a while, as when it evaluates. The conductor sees that after a second.
 func (w *world) takeBreak(n *node, draw float64) {
-	n.breakFrom, n.breakUntil = w.now, w.now+20*draw
+	n.breakFrom, n.breakUntil = w.now, w.now+60*draw*draw
 }
 
 // drop has a round lose a worker's latest contribution, or the guard refuse it.

@@ -74,11 +74,28 @@ func judge(config Rules, s story, sums []*sum) {
 				violate("step %d commits a contribution that no trainer of stage %d made under its plan and base", s.key.Step, stage)
 			case s.isVoid(sums[i]):
 				violate("step %d commits a fenced sum of seat %d", s.key.Step, sums[i].seat)
+			case c.Weight != sums[i].weight || !describes(config, c.Cells, sums[i]):
+				violate("step %d commits a contribution with other cells or another weight than its trainer summed", s.key.Step)
 			}
 			members = append(members, sums[i])
 		}
 	}
 	judgeBatch(config, s, tally(config, members, "counts twice"))
+}
+
+// cellOf is the number by which a receipt names a place in its stage.
+func cellOf(config Rules, p place) (stage, cell int) {
+	if p.position == config.Stages {
+		return 0, config.Microbatches + p.microbatch
+	}
+	return p.position, p.microbatch
+}
+
+func describes(config Rules, cells step.Set, sum *sum) bool {
+	return cells.CountWithout() == len(sum.places) && !slices.ContainsFunc(sum.places, func(p place) bool {
+		_, cell := cellOf(config, p)
+		return !cells.Has(cell)
+	})
 }
 
 // tally says, by position and microbatch, which cells are in the sums.
@@ -109,10 +126,7 @@ func judgeBatch(config Rules, s story, has [][]bool) {
 			missing++
 		}
 		for position := range has {
-			stage, cell := position, microbatch
-			if position == config.Stages {
-				stage, cell = 0, config.Microbatches+microbatch
-			}
+			stage, cell := cellOf(config, place{position, microbatch})
 			switch isForgone := s.receipt.Forgone[stage].Has(cell); {
 			case has[position][microbatch] == (isMissing || isForgone):
 				violate("step %d commits with a gap, or says that it has one: microbatch %d in position %d", s.key.Step, microbatch, position)

@@ -140,7 +140,7 @@ func (w *world) Roster(key step.Key) [][]step.Candidate {
 	roster := make([][]step.Candidate, w.Stages)
 	for _, n := range w.slots {
 		if n.isListed {
-			roster[n.Stage] = append(roster[n.Stage], step.Candidate{Worker: n.id, Rate: n.rateFor(key)})
+			roster[n.Stage] = append(roster[n.Stage], n.candidate(key))
 		}
 	}
 	return roster
@@ -184,7 +184,7 @@ func (w *world) average(s *step.Step, stage int) {
 	var owners []*node
 	for _, n := range w.slots {
 		if n.Stage == stage && n.isListed {
-			n.transmit(s.Key().Step, resultS*n.Up, nil)
+			n.transmit(s.Key().Step, resultS*n.Up, nil, nil)
 			tookS = max(tookS, resultBits*w.VectorValues/n.Down)
 			if resultS*n.Up >= resultBits*w.VectorValues/2 { // a slower line's slice would not be worth having
 				owners = append(owners, n)

@@ -30,13 +30,17 @@ type node struct {
 	restarts      int // of the trainer, whose tasks end with it
 	closedThrough uint64
 	refusedIn     []step.Key
-	// mishap is the answer to its next task, if that is to go wrong.
-	mishap worker.Result
+	// mishap is how its next task goes wrong, if it does, and so many more after that.
+	mishap  worker.Result
+	mishaps int
 
-	uplink     []transfer
-	isSending  bool
-	downFreeAt float64
-	heardAt    map[uint64]float64
+	uplink          []transfer
+	isSending       bool
+	downFreeAt      float64
+	jam             float64 // how many times slower it is than it should be
+	cutFrom         uint64
+	cutAt, cutUntil float64
+	heardAt         map[uint64]float64
 
 	// rate is what the conductor believes, which is misjudged times the truth. Slowness is how many times longer the trainer takes than it should.
 	rate, misjudged, slowness                  float64
@@ -46,9 +50,10 @@ type node struct {
 }
 
 type transfer struct {
-	step uint64
-	bits float64
-	sent func()
+	step   uint64
+	bits   float64
+	parcel *worker.Parcel
+	sent   func()
 }
 
 // start runs a machine's next incarnation, which has the latest state.
@@ -59,8 +64,8 @@ func (w *world) start(slot int) {
 	}
 	m := w.Machines[slot]
 	n := &node{
-		Machine: m, w: w, id: id, core: worker.New(id, m.Config), trainer: newTrainer(id, m.Stage, w.Stages, !m.Deterministic),
-		state: w.decided, first: w.decided, heardAt: map[uint64]float64{}, slowness: 1, misjudged: 1 + w.Misjudged*(2*w.chance.Float64()-1),
+		Machine: m, w: w, id: id, core: worker.New(id, m.Config), trainer: newTrainer(id, m.Stage, w.Stages, m.HasMasks),
+		state: w.decided, first: w.decided, heardAt: map[uint64]float64{}, slowness: 1, jam: 1, misjudged: 1 + w.Misjudged*(2*w.chance.Float64()-1),
 		isListed: true,
 	}
 	w.slots[slot], w.nodes, w.byID[id] = n, append(w.nodes, n), n
@@ -80,17 +85,18 @@ func (n *node) estimate() {
 	n.rate = n.w.capacity(m, n.w.floorS) * n.misjudged
 }
 
-func (n *node) rateFor(key step.Key) float64 {
-	if n.isAway || key.Base < n.first || (n.w.now > n.breakFrom+1 && n.w.now < n.breakUntil) {
-		return 0
+func (n *node) candidate(key step.Key) step.Candidate {
+	c := step.Candidate{Worker: n.id, Rate: n.rate, IsExcused: key.Base < n.first || (n.isAway && n.isLeaving)}
+	if n.isAway || (n.w.now > n.breakFrom+1 && n.w.now < n.breakUntil) {
+		c.Rate = 0
 	}
-	return n.rate
+	return c
 }
 
-// isAble is the truth about whether it could still compute for a step, as far as the conductor lets it.
+// isAble is the truth about whether it could still compute for a step, now or after a break.
 func (n *node) isAble(key step.Key) bool {
 	isClosed := n.isLeaving || (n.Once && key.Entry <= n.closedThrough)
-	return n.isListed && !n.isDead && n.rateFor(key) > 0 && !isClosed && !slices.Contains(n.refusedIn, key)
+	return n.isListed && !n.isDead && key.Base >= n.first && !isClosed && !slices.Contains(n.refusedIn, key)
 }
 
 func (n *node) fromLeaderS() float64 { return n.w.OneWayS[n.w.LeaderSite][n.Site] + n.AccessS }
@@ -123,15 +129,27 @@ func (n *node) tick() {
 			n.core.Retry(peer)
 		}
 	}
-	kept := n.core.KeptBytes()
+	if n.isCutFrom(n.cutFrom) && n.w.now > n.cutAt+n.w.NoticeS {
+		n.core.Shun(n.cutFrom)
+	}
+	kept := n.core.BytesKept()
 	if kept < 0 || kept > n.KeptBytes {
 		violate("worker %v keeps %d bytes, and may keep %d", n.id, kept, n.KeptBytes)
 	}
 	n.w.tally.MostKept = max(n.w.tally.MostKept, kept/parcelBytes)
 }
 
+func (n *node) isCutFrom(peer uint64) bool { return peer == n.cutFrom && n.w.now < n.cutUntil }
+
 func (n *node) report() {
 	w, report := n.w, n.core.Report()
+	for i := range report.Steps {
+		for _, t := range n.uplink {
+			if t.parcel != nil && t.parcel.Key == report.Steps[i].Key {
+				report.Steps[i].Queued++
+			}
+		}
+	}
 	w.send(n.fromLeaderS(), func() {
 		if w.leader != nil {
 			w.leader.hear(report)
@@ -141,6 +159,7 @@ func (n *node) report() {
 
 func (n *node) obey(order step.Order) {
 	n.core.Obey(order)
+	n.uplink = slices.DeleteFunc(n.uplink, func(t transfer) bool { return t.parcel != nil && !n.core.IsWanted(*t.parcel) })
 	if order.Version < n.version {
 		return
 	}
@@ -148,7 +167,7 @@ func (n *node) obey(order step.Order) {
 	for _, a := range order.Steps {
 		n.desks = append(n.desks, desk{a.Key, a.Seat.Number})
 	}
-	if len(order.Steps) > 0 && n.Stage == 0 {
+	if len(order.Steps) > 0 {
 		share := float64(order.Steps[len(order.Steps)-1].Holds.CountWithout()) / n.w.floorS
 		n.core.Window = max(1, int(math.Ceil(share*n.w.WindowS)))
 	}
@@ -199,14 +218,22 @@ func (n *node) begin(task worker.Task) {
 
 func (n *node) finish(task worker.Task) {
 	var result worker.Result
-	if n.mishap.IsRefused || (n.mishap.IsLeftOut && task.Kind != worker.Contribute) {
-		result, n.mishap = n.mishap, result
+	switch isPass := task.Kind != worker.Contribute; {
+	case !slices.Contains(n.desks, desk{task.Key, task.Seat}): // its graph may be discarded by now
+	case n.mishap.IsRefused || (isPass && (n.mishap.IsLeftOut || n.mishap.Data != nil)):
+		result = n.trainer.runBadly(task, n.mishap)
 		n.noteRefusal(task.Key)
-	} else if slices.Contains(n.desks, desk{task.Key, task.Seat}) { // or its graph may be discarded by now
+		if t := n.w.tries[task.Key]; t != nil && result.IsLeftOut {
+			t.leftOut[task.Microbatch]++
+		}
+		if n.mishaps--; n.mishaps < 0 {
+			n.mishap, n.mishaps = worker.Result{}, 0
+		}
+	default:
 		result = n.trainer.run(task)
 	}
 	if c := n.core.Done(task, result); c != nil {
-		n.transmit(task.Step, n.w.contributionBits(n.Machine), func() {
+		n.transmit(task.Step, n.w.contributionBits(n.Machine), nil, func() {
 			n.w.after(n.fromLeaderS(), func() {
 				if t := n.w.tries[task.Key]; t != nil {
 					t.rounds[n.Stage].Delivered = append(t.rounds[n.Stage].Delivered, *c)
@@ -237,7 +264,7 @@ func (n *node) post() {
 		if parcel.IsGradient {
 			bits = backBits * w.ActivationValues
 		}
-		n.transmit(parcel.Step, bits, func() {
+		n.transmit(parcel.Step, bits, &parcel, func() {
 			w.send(n.oneWayS(to), func() {
 				to.downFreeAt = max(w.now, to.downFreeAt+bits/to.Down)
 				if to.downFreeAt == w.now {
@@ -251,19 +278,22 @@ func (n *node) post() {
 }
 
 func (n *node) receive(parcel worker.Parcel) {
+	if n.isCutFrom(parcel.From.Peer) {
+		return
+	}
 	n.heardAt[parcel.From.Peer] = n.w.now
 	if n.core.Receive(parcel) {
 		judgeSender(n.w.ledger, n.version, parcel.Key, parcel.From)
 	}
 }
 
-// transmit queues bits for the uplink, which sends the oldest step's first. Sent may be nil.
-func (n *node) transmit(number uint64, bits float64, sent func()) {
+// transmit queues bits for the uplink, which sends the oldest step's first. The last two may be nil.
+func (n *node) transmit(number uint64, bits float64, parcel *worker.Parcel, sent func()) {
 	i := len(n.uplink)
 	for i > 0 && n.uplink[i-1].step > number {
 		i--
 	}
-	n.uplink = slices.Insert(n.uplink, i, transfer{number, bits, sent})
+	n.uplink = slices.Insert(n.uplink, i, transfer{number, bits, parcel, sent})
 	n.pump()
 }
 
@@ -272,14 +302,14 @@ func (n *node) pump() {
 		return
 	}
 	next := n.uplink[0]
-	if most := sliceS * n.Up; next.bits > most {
+	if most := sliceS * n.Up / n.jam; next.bits > most {
 		n.uplink[0].bits -= most
 		next = transfer{bits: most}
 	} else {
 		n.uplink = n.uplink[1:]
 	}
 	n.isSending = true
-	n.w.after(next.bits/n.Up+max(0, n.pausedUntil-n.w.now), func() {
+	n.w.after(next.bits*n.jam/n.Up+max(0, n.pausedUntil-n.w.now), func() {
 		if n.isDead {
 			return
 		}

@@ -106,7 +106,13 @@ var plantedBugs = []struct {
 		in("worker/tasks.go", "task.Counts, task.Data = s.lacks(c), c.data", "task.Counts, task.Data = s.Owes.Has(c.number), c.data"),
 	}},
 	{name: "dropout is taken for deterministic", breaks: "another forward pass", edits: edits{
-		in("worker/tasks.go", "if !s.worker.config.Deterministic {", "if false {"),
+		in("worker/tasks.go", "if !result.IsRepeatable {", "if false {"),
+	}},
+	{name: "a pass that did not count goes on as one that does", breaks: "only one of the two passes", scope: "a spared contribution", edits: edits{
+		in("worker/cell.go", "c.hasGraph() && c.counts != s.lacks(c)", "false"),
+	}},
+	{name: "a contribution has another weight", breaks: "another weight", edits: edits{
+		in("worker/tasks.go", "Weight: result.Weight}", "Weight: 2 * result.Weight}"),
 	}},
 	{name: "any gradient is taken", breaks: "another forward pass", scope: "a whole trip from the middle", edits: edits{
 		in("worker/cell.go", "if p.Trace == c.kept[after].trace {", "if true {"),

@@ -36,13 +36,18 @@ type scope struct {
 	batches bool
 }
 
-var kinds = map[rune]worker.Config{
-	'k': {Deterministic: true, KeptBytes: 1 << 20}, // keeps all its parcels
-	'f': {Deterministic: true},                     // forgets them
-	'h': {Deterministic: true, KeptBytes: parcelBytes},
-	'm': {KeptBytes: 1 << 20}, // draws masks
-	'w': {},                   // draws masks and forgets, so that every repair is a whole trip
-	'o': {Once: true},
+type kind struct {
+	worker.Config
+	hasMasks bool
+}
+
+var kinds = map[rune]kind{
+	'k': {worker.Config{KeptBytes: 1 << 20}, false}, // keeps all its parcels
+	'h': {worker.Config{KeptBytes: parcelBytes}, false},
+	'f': {worker.Config{}, false}, // forgets them
+	'm': {worker.Config{KeptBytes: 1 << 20}, true},
+	'w': {worker.Config{}, true}, // every repair is a whole trip
+	'o': {worker.Config{Once: true}, true},
 }
 
 // Only what passes between workers has an order of its own in most scopes, or only what passes between them and the leader.
@@ -58,7 +63,7 @@ var quickScopes = []scope{
 	{name: "whole trips, any fault", crew: "ww ww", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers},
 	{name: "a ring, a worker's fault", crew: "kk mm", microbatches: 1, ring: true, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
 	{name: "trainers that contribute once, any fault", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: writes | uploads | passes},
-	{name: "a bad sample", crew: "k k k", microbatches: 2, allows: badSample, mostFaults: 1, atOnce: uploads | writes, inOrder: true, alwaysCommits: true},
+	{name: "a bad sample", crew: "k k k", microbatches: 2, allows: badSample, mostFaults: 2, atOnce: uploads | writes, inOrder: true, alwaysCommits: true},
 	{name: "one stage, any two faults", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | passes},
 }
 
@@ -78,6 +83,7 @@ var largeScopes = []scope{
 	{name: "one stage, any two faults, nothing at once", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2},
 	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | omission | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
 	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | omission | death, mostFaults: 2, atOnce: uploads | writes | letters},
+	{name: "a spared contribution is lost too", crew: "ff ff", microbatches: 1, allows: death | dropping, mostFaults: 3, atOnce: betweenWorkers, inOrder: true},
 	{name: "a goodbye and a death", crew: "ff ff", microbatches: 1, allows: goodbye | death, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
 	{name: "two open steps, any fault with the leader", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
 	{name: "two open steps, any fault among workers", crew: "kk k", microbatches: 1, steps: 2, window: 2, allows: anyFault, mostFaults: 1, atOnce: betweenWorkers | passes},

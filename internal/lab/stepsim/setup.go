@@ -45,6 +45,7 @@ type Setup struct {
 // A Machine is a volunteer's. One that is lost comes back once it could have fetched its state.
 type Machine struct {
 	worker.Config
+	HasMasks          bool
 	Stage, Site, GPUs int
 	// Up and Down are in bits a second. ComputeS is for both passes of a microbatch.
 	Up, Down, AccessS, ComputeS float64
@@ -52,7 +53,7 @@ type Machine struct {
 
 // Faults are in times a minute: for each worker, or for the run.
 type Faults struct {
-	Deaths, Goodbyes, Restarts, Pauses, Freezes, NaNs, Omissions, Slowdowns, Breaks, Drops float64
+	Deaths, Goodbyes, Restarts, Pauses, Freezes, NaNs, Poisons, Omissions, Slowdowns, Jams, Cuts, Breaks, Drops float64
 
 	Takeovers, Shortenings, Dooms float64
 	// Mishaps is the share of messages and of writes that are lost, and as many are repeated, and held up.
@@ -70,7 +71,8 @@ func Storm(seed uint64) Setup {
 		ActivationValues: 2e4, VectorValues: 1e6, StateBits: 2e7, NoticeS: 0.3 + 3*r.Float64(), RetryS: 1, WindowS: 3 * r.Float64(), Misjudged: 0.5,
 		Faults: Faults{
 			Deaths: sometimes(2), Goodbyes: sometimes(2), Restarts: sometimes(1), Pauses: sometimes(2), Freezes: sometimes(1), NaNs: sometimes(1),
-			Slowdowns: sometimes(2), Omissions: sometimes(2), Breaks: sometimes(1), Drops: sometimes(2),
+			Slowdowns: sometimes(2), Poisons: sometimes(1), Jams: sometimes(1), Cuts: sometimes(2),
+			Omissions: sometimes(2), Breaks: sometimes(1), Drops: sometimes(2),
 			Takeovers: sometimes(8), Shortenings: sometimes(20), Dooms: sometimes(1), Mishaps: sometimes(0.15),
 		},
 	}
@@ -82,8 +84,9 @@ func Storm(seed uint64) Setup {
 	for stage := range s.Stages {
 		for range 1 + r.IntN(5) {
 			s.Machines = append(s.Machines, Machine{
-				Config: worker.Config{Deterministic: r.Float64() > masks, Once: r.Float64() < once, KeptBytes: []int{0, 5 * parcelBytes, math.MaxInt32}[r.IntN(3)]},
-				Stage:  stage, Site: r.IntN(2), GPUs: 1 + r.IntN(3), Up: 1e6 + 2e7*r.Float64(), Down: 2e7, ComputeS: 0.02 + 0.3*r.Float64(),
+				Config:   worker.Config{Once: r.Float64() < once, KeptBytes: []int{0, 5 * parcelBytes, math.MaxInt32}[r.IntN(3)]},
+				HasMasks: r.Float64() < masks,
+				Stage:    stage, Site: r.IntN(2), GPUs: 1 + r.IntN(3), Up: 1e6 + 2e7*r.Float64(), Down: 2e7, ComputeS: 0.02 + 0.3*r.Float64(),
 			})
 		}
 	}
@@ -116,7 +119,7 @@ func FromScenario(sc *scenario.Scenario, leastUpMbit, efficiency float64) (Setup
 	for _, p := range sc.StartingPeers() {
 		if p.UpMbit >= leastUpMbit {
 			s.Machines = append(s.Machines, Machine{
-				Config: worker.Config{Deterministic: true, KeptBytes: math.MaxInt32}, Site: sc.Network.SiteIndex(p.Site), GPUs: 1,
+				Config: worker.Config{KeptBytes: math.MaxInt32}, Site: sc.Network.SiteIndex(p.Site), GPUs: 1,
 				Up: 1e6 * efficiency * p.UpMbit, Down: 1e6 * efficiency * p.DownMbit, AccessS: p.AccessMs / 2000, ComputeS: work.ComputeS / p.Compute,
 			})
 		}
@@ -134,7 +137,7 @@ func (s *Setup) Validate() error {
 	switch {
 	case s.Steps <= warmSteps || s.Depth < 1:
 		return fmt.Errorf("a run needs more than %d steps, and a depth of at least 1", warmSteps)
-	case !isShare(s.Misjudged) || !isShare(s.Forgo) || !isShare(s.Deaths) || !isShare(s.Goodbyes) || !isShare(s.Slowdowns):
+	case !isShare(s.Misjudged) || !isShare(s.Forgo) || !isShare(s.Deaths) || !isShare(s.Goodbyes) || !isShare(s.Slowdowns) || !isShare(s.Jams):
 		return errors.New("shares must be from 0 to below 1, and percentages from 0 to below 100")
 	case !(s.NoticeS > 0 && s.WindowS > 0 && s.Machines[0].Up > 0):
 		return errors.New("the notice, the window and the efficiency must be above 0")

@@ -32,11 +32,16 @@ type Tally struct {
 }
 
 // Run returns the first promise that is broken, if any. The log may be nil.
-func Run(setup Setup, log io.Writer) (Tally, error) {
-	w := &world{
+func Run(setup Setup, log io.Writer) (Tally, error) { return newWorld(setup, log).play() }
+
+func newWorld(setup Setup, log io.Writer) *world {
+	return &world{
 		Setup: setup, log: log, chance: rand.New(rand.NewPCG(setup.Seed, 1)), fate: rand.New(rand.NewPCG(setup.Seed, 2)),
 		byID: map[step.Worker]*node{}, tries: map[step.Key]*try{}, tally: Tally{Aborts: map[step.Cause]int{}}, floorS: setup.FloorS(),
 	}
+}
+
+func (w *world) play() (Tally, error) {
 	err := catch(w.run)
 	if err != nil {
 		err = fmt.Errorf("at %.2f s: %w", w.now, err)
@@ -72,7 +77,9 @@ type try struct {
 	rounds   []round
 	passes   float64
 	refusals int
-	isDoomed bool
+	// leftOut counts, by microbatch, the times that a trainer has.
+	leftOut               map[int]int
+	isDoomed, isShortened bool
 }
 
 type timedEvent struct {
@@ -166,7 +173,10 @@ func (w *world) store(entry step.Entry) (isStored bool) {
 		w.tally.EntryBytes += recordBytes(r)
 		switch {
 		case r.Entry == entry.Number:
-			w.tries[r.Key] = &try{rounds: make([]round, w.Stages)}
+			if plan, _, _ := w.Plan(r.Step, r.Base); plan != r.Plan {
+				violate("step %d opens under another plan than its own", r.Step)
+			}
+			w.tries[r.Key] = &try{rounds: make([]round, w.Stages), leftOut: map[int]int{}}
 		case r.Commit != nil || r.Abort != nil:
 			w.decide(r)
 		}
@@ -176,6 +186,13 @@ func (w *world) store(entry step.Entry) (isStored bool) {
 
 func (w *world) decide(r step.Record) {
 	t := &w.tally
+	if try := w.tries[r.Key]; r.Commit != nil && !try.isShortened {
+		for microbatch := range r.Commit.Missing.All() {
+			if try.leftOut[microbatch] < 2 {
+				violate("step %d does without microbatch %d, which another try might have done", r.Step, microbatch)
+			}
+		}
+	}
 	w.close(r.Key)
 	if r.Abort != nil {
 		t.Aborts[r.Abort.Cause]++

@@ -60,7 +60,7 @@ func TestKeptParcelsSpareTheOtherStages(t *testing.T) {
 	s.Deaths = 0.05
 	local := testkit.Must(Run(s, nil))
 	for i := range s.Machines {
-		s.Machines[i].Deterministic, s.Machines[i].KeptBytes = false, 0
+		s.Machines[i].HasMasks, s.Machines[i].KeptBytes = true, 0
 	}
 	whole := testkit.Must(Run(s, nil))
 	if local.Fences == 0 || local.Commits != s.Steps || whole.Commits != s.Steps || 4*(local.Passes-local.Cells) > whole.Passes-whole.Cells {

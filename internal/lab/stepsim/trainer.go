@@ -34,12 +34,21 @@ type sum struct {
 	worker step.Worker
 	serial uint64 // 0 until it is handed in
 	places []place
+	weight float64
 }
 
 type graph struct {
 	desk
 	place
 }
+
+type pass struct {
+	input, output uint64
+	counts        bool
+}
+
+// poison stands for a parcel of numbers that are not finite.
+var poison = make([]byte, parcelBytes)
 
 // A trainer computes with hashes. An output is a hash of its input, and of a mask if the stage draws any.
 // A gradient is the activation for which it was made. So a pass can tell whether it was given the right parcel.
@@ -49,12 +58,12 @@ type trainer struct {
 	stages   int
 	hasMasks bool
 	masks    uint64
-	graphs   map[graph][2]uint64 // input and output
+	graphs   map[graph]pass
 	sums     []*sum
 }
 
 func newTrainer(id step.Worker, stage, stages int, hasMasks bool) *trainer {
-	return &trainer{id: id, stage: stage, stages: stages, hasMasks: hasMasks, graphs: map[graph][2]uint64{}}
+	return &trainer{id: id, stage: stage, stages: stages, hasMasks: hasMasks, graphs: map[graph]pass{}}
 }
 
 func mix(values ...uint64) (hash uint64) {
@@ -86,6 +95,10 @@ func weightOf(microbatch int) float64 { return float64(100 + microbatch%7) }
 
 func (t *trainer) run(task worker.Task) worker.Result {
 	at := graph{desk{task.Key, task.Seat}, place{task.Position, task.Microbatch}}
+	if slices.Equal(task.Data, poison) {
+		delete(t.graphs, at)
+		return worker.Result{IsInputBad: true}
+	}
 	switch task.Kind {
 	case worker.Forward:
 		input := t.input(task)
@@ -94,19 +107,25 @@ func (t *trainer) run(task worker.Task) worker.Result {
 			t.masks++
 			output = mix(output, t.id.Peer, t.id.Incarnation, t.masks)
 		}
-		t.graphs[at] = [2]uint64{input, output}
-		return worker.Result{Data: pack(stamp(task, task.Position+1, 0), output)}
+		if _, exists := t.graphs[at]; exists {
+			violate("microbatch %d has a second graph in position %d", task.Microbatch, task.Position)
+		}
+		t.graphs[at] = pass{input, output, task.Counts}
+		return worker.Result{Data: pack(stamp(task, task.Position+1, 0), output), IsRepeatable: !t.hasMasks}
 	case worker.Loss:
 		t.count(task, at)
 		return worker.Result{Data: pack(stamp(task, task.Position, 1), t.input(task))}
 	case worker.Backward:
-		values, exists := t.graphs[at]
-		if !exists || values[1] != unpack(task, stamp(task, task.Position+1, 1)) {
+		forward, exists := t.graphs[at]
+		if !exists || forward.output != unpack(task, stamp(task, task.Position+1, 1)) {
 			violate("microbatch %d has a backward pass in position %d with the gradient of another forward pass", task.Microbatch, task.Position)
+		}
+		if forward.counts != task.Counts {
+			violate("only one of the two passes of microbatch %d counts in position %d", task.Microbatch, task.Position)
 		}
 		delete(t.graphs, at)
 		t.count(task, at)
-		return worker.Result{Data: pack(stamp(task, task.Position, 1), values[0])}
+		return worker.Result{Data: pack(stamp(task, task.Position, 1), forward.input)}
 	case worker.Contribute:
 		return t.handIn(task, t.open(at.desk))
 	case worker.Forget:
@@ -119,6 +138,19 @@ func (t *trainer) run(task worker.Task) worker.Result {
 		}
 	}
 	return worker.Result{}
+}
+
+// runBadly has a task go wrong in the way that a result says. One with Data spoils only what the task sends.
+func (t *trainer) runBadly(task worker.Task, mishap worker.Result) worker.Result {
+	if mishap.Data == nil {
+		delete(t.graphs, graph{desk{task.Key, task.Seat}, place{task.Position, task.Microbatch}})
+		return mishap
+	}
+	result := t.run(task)
+	if result.Data != nil {
+		result.Data = mishap.Data
+	}
+	return result
 }
 
 func (t *trainer) input(task worker.Task) uint64 {
@@ -150,14 +182,14 @@ func (t *trainer) open(d desk) *sum {
 	return t.sums[i]
 }
 
-func (t *trainer) handIn(task worker.Task, s *sum) (result worker.Result) {
+func (t *trainer) handIn(task worker.Task, s *sum) worker.Result {
 	s.serial = task.Serial
 	for _, p := range s.places {
 		if p.position < t.stages { // a ring's loss adds no samples
-			result.Weight += weightOf(p.microbatch)
+			s.weight += weightOf(p.microbatch)
 		}
 	}
-	return result
+	return worker.Result{Weight: s.weight}
 }
 
 // catch returns the violation or the failed assertion with which a run ends, if any.

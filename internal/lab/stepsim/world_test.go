@@ -133,7 +133,7 @@ func (s *search) actions(st *state) (all []action) {
 func (s *search) workerActions(st *state, i int, add func(fault, string, int, id, func(*search, *state, int, id))) {
 	gets := func(e event) func(*search, *state, int, id) {
 		return func(s *search, st *state, who int, _ id) {
-			if e == refuses || e == leavesOut {
+			if _, isMishap := mishaps[e]; isMishap {
 				st.refusals++
 			}
 			s.prod(st, who, workerInput{event: e})
@@ -180,6 +180,7 @@ func (s *search) workerActions(st *state, i int, add func(fault, string, int, id
 	}
 	if view.task != nil && view.task.Kind != worker.Contribute {
 		add(omission, "leaves its microbatch out", i, 0, gets(leavesOut))
+		add(nan, "sends a NaN on", i, 0, gets(poisons))
 	}
 	if view.task != nil && (view.task.Kind == worker.Forward || view.task.Kind == worker.Loss) {
 		add(badSample, "leaves its microbatch out", i, 0, gets(leavesOut))
@@ -188,6 +189,7 @@ func (s *search) workerActions(st *state, i int, add func(fault, string, int, id
 	add(goodbye, "says goodbye", i, 0, gets(leaves))
 	add(freeze, "loses its trainer", i, 0, gets(fails))
 	add(repetition, "retries too early", i, 0, gets(retries))
+	add(slowdown, "cannot reach its neighbours", i, 0, gets(shuns))
 	add(slowdown, "is put to rest", i, 0, func(s *search, st *state, who int, _ id) { st.resting |= 1 << who; s.stir(st) })
 	add(slowdown, "slows down", i, 0, func(s *search, st *state, who int, _ id) { st.slow |= 1 << who; s.stir(st) })
 }

@@ -37,7 +37,10 @@ type cell struct {
 	input    Trace
 	data     []byte // for the trainer's next task
 	hasAsked bool   // for the parcel that the phase lacks
+	sender   int    // the seat from which that came
 	isBegun  bool
+	// counts is what its forward pass was told, and leads says that nobody upstream had asked for it, so it is in the window.
+	counts, leads bool
 
 	// kept has the last parcel for each side.
 	kept [2]kept
@@ -84,6 +87,7 @@ func (s *sheet) takeInput(c *cell, p Parcel) {
 	}
 	if c.phase == idle {
 		c.phase, c.input, c.data, c.hasAsked = hasInput, p.Trace, p.Data, false
+		c.sender = p.From.Number
 	}
 }
 
@@ -93,13 +97,15 @@ func (s *sheet) takeGradient(c *cell, p Parcel) {
 	}
 	c.hasAsked = false // if it is for another activation, the neighbour has taken a stale message for the last word
 	if p.Trace == c.kept[after].trace {
-		c.phase, c.data = hasGradient, p.Data
+		c.phase, c.data, c.sender = hasGradient, p.Data, p.From.Number
 	}
 }
 
-// isOfNoUse reports whether a cell's pass began with another input than the one whose gradient is wanted, and can be dropped.
+// isOfNoUse reports whether a cell's pass should be dropped: it began with another input than the one whose gradient is wanted,
+// or as one that does not count, and the seat has come to owe the cell.
 func (s *sheet) isOfNoUse(c *cell) bool {
-	return c.isGradientWanted && c.wanted != c.input && c.phase != idle && !c.isWithTrainer()
+	isOfAnother := c.isGradientWanted && c.wanted != c.input && c.phase != idle && !c.isWithTrainer()
+	return isOfAnother || (c.hasGraph() && c.counts != s.lacks(c))
 }
 
 // advance does for a cell all that needs neither the trainer nor a neighbour. It follows every event that touches one.
@@ -163,7 +169,7 @@ func (s *sheet) spare(c *cell) {
 		parcel := &c.kept[side]
 		switch {
 		case !parcel.exists || parcel.isSpare || (side == int(after) && c.hasGraph()):
-		case s.worker.keptBytes+len(parcel.data) <= s.worker.config.KeptBytes:
+		case s.worker.keptBytes+len(parcel.data) <= s.worker.KeptBytes:
 			parcel.isSpare = true
 			s.addKept(len(parcel.data))
 		default:

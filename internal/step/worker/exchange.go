@@ -48,6 +48,8 @@ type Parcel struct {
 	Awaits bool
 	Trace  Trace
 	Data   []byte
+
+	source int // the sender's cell
 }
 
 // Outbox returns, once, the messages that are to be sent.
@@ -112,17 +114,36 @@ func (w *Worker) Receive(p Parcel) (isTaken bool) {
 // Retry asks a peer again for all that it has yet to send. Call it when a connection to that peer is made anew, and when
 // the peer is awaited and has sent nothing for a while. It costs at most the parcels that are on their way.
 func (w *Worker) Retry(peer uint64) {
+	w.eachAwaiting(peer, func(_ *sheet, c *cell) { c.hasAsked = false })
+}
+
+// Shun yields the cells that wait for a peer which cannot be reached, so that another worker of the stage tries.
+func (w *Worker) Shun(peer uint64) { w.eachAwaiting(peer, (*sheet).yield) }
+
+// IsWanted reports whether a parcel that has yet to leave is still for the cell's neighbour. Others need not be sent.
+func (w *Worker) IsWanted(p Parcel) bool {
+	s, to := w.sheet(p.Key, p.From.Number), after
+	if s == nil {
+		return false
+	}
+	if p.IsGradient {
+		to = before
+	}
+	return s.cellBeside(Route{p.Key, p.To, p.From}, p.source, to) != nil
+}
+
+func (w *Worker) eachAwaiting(peer uint64, do func(*sheet, *cell)) {
 	for _, s := range w.sheets {
 		for number := range s.Holds.All() {
 			if c := s.cells[number]; c != nil && c.hasAsked && c.awaited().Peer == peer {
-				c.hasAsked = false
+				do(s, c)
 				s.advance(c)
 			}
 		}
 	}
 }
 
-// Awaited lists the peers that have yet to answer a request.
+// Awaited lists the peers that have yet to answer a request. Most of the time that is all its neighbours.
 func (w *Worker) Awaited() (peers []uint64) {
 	for _, s := range w.sheets {
 		for _, c := range s.cells {
@@ -179,5 +200,6 @@ func (s *sheet) send(c *cell, side side, awaits bool) {
 	route, number := s.across(c, side)
 	s.worker.parcels = append(s.worker.parcels, Parcel{
 		Route: route, Cell: number, IsGradient: side == before, Awaits: awaits, Trace: c.kept[side].trace, Data: c.kept[side].data,
+		source: c.number,
 	})
 }

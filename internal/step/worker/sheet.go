@@ -15,20 +15,21 @@ type sheet struct {
 
 	// sum has the counted cells that are in no contribution yet, and cut those of the one that the trainer is making.
 	counted, sum, cut step.Set
-	counting          int // the tasks with the trainer that will add to the sum
+	running, counting int // the passes with the trainer, and those of them that will add to the sum
 	contributions     []step.Contribution
 	yielded, leftOut  step.Set
+	rejected          []step.Share
 	hasFailed         bool
 	refused           step.Set
 
-	underWay  int // microbatches, from the first position
+	underWay  int // the passes that lead
 	draws     uint64
 	keptBytes int
 }
 
 func (s *sheet) follow(a step.Assignment) {
 	if a.Granted != s.Granted {
-		s.yielded, s.leftOut = nil, nil
+		s.yielded, s.leftOut, s.rejected = nil, nil, nil
 	}
 	s.Assignment = a
 	if s.hasFailed {
@@ -96,8 +97,25 @@ func (s *sheet) fail(refused step.Set) {
 	s.cells, s.ready, s.underWay = nil, nil, 0
 }
 
-func (s *sheet) account() step.Account {
+// mayBegin reports whether a cell that is ready need not wait for the window.
+func (s *sheet) mayBegin(c *cell, hasRoom bool) bool { return hasRoom || !s.wouldLead(c) }
+
+func (s *sheet) wouldLead(c *cell) bool {
+	return c.phase == hasInput && !c.isGradientWanted && s.lacks(c)
+}
+
+func (s *sheet) account(hasRoom bool) step.Account {
+	queued := s.running
+	for _, c := range s.ready {
+		if s.mayBegin(c, hasRoom) {
+			queued++
+		}
+	}
+	if s.isDue() || s.cut != nil {
+		queued++
+	}
 	return step.Account{
+		Queued: queued, Rejected: slices.Clip(s.rejected),
 		Key: s.Key, Seat: s.Seat.Number, Granted: s.Granted,
 		Counted: slices.Clone(s.counted), Contributions: slices.Clip(s.contributions),
 		Yielded: slices.Clone(s.yielded), LeftOut: slices.Clone(s.leftOut),

@@ -46,10 +46,14 @@ type Result struct {
 	Data []byte
 	// Weight is that of a contribution.
 	Weight float64
-	// IsRefused says that some number was not finite.
+	// IsRepeatable says that a forward pass has drawn nothing at random, so that another replica's output can stand for this one.
+	IsRepeatable bool
+	// IsRefused says that some number was not finite, and that the sum may be spoilt.
 	IsRefused bool
 	// IsLeftOut says that the pass has added nothing to the sum and has kept no graph, and that no stage should count its microbatch.
 	IsLeftOut bool
+	// IsInputBad says the same of the sum and the graph, as the neighbour's parcel was not fit to compute with.
+	IsInputBad bool
 }
 
 // Next returns the trainer's next task, if there is one. The trainer may have several at once.
@@ -69,14 +73,14 @@ func (w *Worker) Next(state uint64) (Task, bool) {
 		}
 		if s.isDue() {
 			// A trainer that contributes once forgets the earlier steps with that.
-			wouldLoseASum := w.config.Once && slices.ContainsFunc(w.sheets[:i], (*sheet).hasOpenSum)
+			wouldLoseASum := w.Once && slices.ContainsFunc(w.sheets[:i], (*sheet).hasOpenSum)
 			if s.counting == 0 && !wouldLoseASum {
 				return s.contribute(), true
 			}
 			continue
 		}
 		for i, c := range slices.Backward(s.ready) {
-			if c.position > 0 || c.phase == hasGradient || underWay < w.Window || !s.lacks(c) {
+			if s.mayBegin(c, underWay < w.Window) {
 				s.ready = slices.Delete(s.ready, i, i+1)
 				return s.begin(c), true
 			}
@@ -93,11 +97,9 @@ func (w *Worker) Done(task Task, result Result) *step.Contribution {
 	case result.IsRefused && task.Kind == Contribute:
 		s.fail(s.cut)
 	case result.IsRefused:
-		var cell step.Set
-		cell.Add(task.Cell)
-		s.fail(cell)
+		s.fail(only(task.Cell))
 	case task.Kind == Contribute:
-		c := step.Contribution{ID: step.ID{Worker: w.id, Serial: task.Serial}, Seat: task.Seat, Cells: s.cut, Weight: result.Weight}
+		c := step.Contribution{ID: step.ID{Worker: w.id, Seat: task.Seat, Serial: task.Serial}, Cells: s.cut, Weight: result.Weight}
 		s.contributions, s.cut, w.hasNews = append(s.contributions, c), nil, true
 		return &c
 	default:
@@ -111,7 +113,7 @@ func (s *sheet) hasOpenSum() bool { return !s.hasFailed && (s.sum != nil || s.co
 // isDue reports whether the sum should be handed in. The few seats whose cells are stuck behind a repair wait for it,
 // as two uploads each cost more than that (journal/532-what-a-death-costs.md).
 func (s *sheet) isDue() bool {
-	mayClose := !s.worker.config.Once || s.Complete || s.isClosed()
+	mayClose := !s.worker.Once || s.Complete || s.isClosed()
 	return s.sum != nil && mayClose && s.Owes.CountWithout(s.counted, s.yielded) == 0
 }
 
@@ -119,7 +121,7 @@ func (s *sheet) contribute() Task {
 	w := s.worker
 	w.serial++
 	s.cut, s.sum = s.sum, nil
-	if w.config.Once {
+	if w.Once {
 		w.closedThrough = max(w.closedThrough, s.Entry)
 		s.advanceAll()
 	}
@@ -153,9 +155,9 @@ func (s *sheet) begin(c *cell) Task {
 	case c.position == s.Positions()-1:
 		task.Kind, c.phase = Loss, backwarding
 	default:
-		c.phase = forwarding
+		c.leads, c.counts, c.phase = s.wouldLead(c), task.Counts, forwarding
 		s.keep(c, after, kept{})
-		if c.position == 0 {
+		if c.leads {
 			s.underWay++
 		}
 	}
@@ -163,12 +165,29 @@ func (s *sheet) begin(c *cell) Task {
 		s.counting++
 	}
 	c.data, c.isBegun = nil, true
+	s.running++
 	return task
 }
 
+// giveUp yields a cell that the trainer would not compute, and says why.
+func (s *sheet) giveUp(c *cell, blamesSender bool) {
+	s.yield(c)
+	if blamesSender {
+		s.rejected = append(s.rejected, step.Share{Seat: c.sender, Cells: only(c.number)})
+	} else {
+		s.leftOut.Add(c.number)
+	}
+}
+
+func only(number int) (set step.Set) {
+	set.Add(number)
+	return set
+}
+
 func (s *sheet) endTrip(c *cell) {
-	if c.position == 0 {
+	if c.leads {
 		s.underWay--
+		c.leads = false
 	}
 }
 
@@ -176,9 +195,11 @@ func (s *sheet) finish(task Task, result Result) {
 	c := s.cells[task.Cell]
 	assert.That(c != nil && c.isWithTrainer(), "a task is answered once, and its cell is held until then")
 	defer s.advance(c)
-	if task.Kind == Forward && !result.IsLeftOut {
+	s.running--
+	isVoid := result.IsLeftOut || result.IsInputBad
+	if task.Kind == Forward && !isVoid {
 		output := c.input
-		if !s.worker.config.Deterministic {
+		if !result.IsRepeatable {
 			s.draws++
 			output = Trace{s.Seat.Number, s.draws}
 		}
@@ -186,17 +207,14 @@ func (s *sheet) finish(task Task, result Result) {
 		s.keep(c, after, kept{exists: true, trace: output, data: result.Data})
 		return
 	}
-	if task.Kind != Loss {
-		s.endTrip(c)
-	}
+	s.endTrip(c)
 	if task.Counts && task.Kind != Forward {
 		s.counting--
 	}
 	input := c.input
 	c.phase, c.input = idle, Trace{}
-	if result.IsLeftOut {
-		s.yield(c)
-		s.leftOut.Add(c.number)
+	if isVoid {
+		s.giveUp(c, result.IsInputBad && task.Data != nil)
 		return
 	}
 	s.keep(c, before, kept{exists: c.position > 0, trace: input, data: result.Data})

@@ -15,10 +15,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/step"
 )
 
-// Config is what a worker's trainer can do.
+// Config is what a worker and its trainer can do. It may change with the trainer, after Fail.
 type Config struct {
-	// Deterministic says that the stage's forward pass draws nothing at random, so another replica's output can stand for this one's.
-	Deterministic bool
 	// Once is for a trainer that contributes once in a step, and then forgets its weights. It waits until all stages are done.
 	Once bool
 	// KeptBytes bounds the parcels that are kept for repairs alone. Those of microbatches under way are always kept.
@@ -27,11 +25,12 @@ type Config struct {
 
 // A Worker is one incarnation of a peer, through all its steps. It is not safe for concurrent use.
 type Worker struct {
-	// Window is how many microbatches may be under way from this worker, if it is in the first stage. It may change at any time.
+	Config
+	// Window is how many microbatches may be under way from this worker: from the first stage, or from a cell that it repairs.
+	// It may change at any time.
 	Window int
 
 	id      step.Worker
-	config  Config
 	version uint64
 	sheets  []*sheet // the oldest first
 	serial  uint64   // of the last contribution
@@ -48,7 +47,7 @@ type Worker struct {
 }
 
 // New returns a worker that has had no order.
-func New(id step.Worker, config Config) *Worker { return &Worker{id: id, config: config, Window: 1} }
+func New(id step.Worker, config Config) *Worker { return &Worker{id: id, Config: config, Window: 1} }
 
 // Obey adopts an order, unless it has had a later one.
 func (w *Worker) Obey(order step.Order) {
@@ -106,8 +105,10 @@ func (w *Worker) Fail() {
 // Report is all that the leader needs to know. Send it when there is news, and every so often.
 func (w *Worker) Report() step.Report {
 	report := step.Report{From: w.id, Version: w.version}
+	underWay := 0
 	for _, s := range w.sheets {
-		report.Steps = append(report.Steps, s.account())
+		underWay += s.underWay
+		report.Steps = append(report.Steps, s.account(underWay < w.Window))
 	}
 	return report
 }
@@ -119,5 +120,5 @@ func (w *Worker) News() bool {
 	return hasNews
 }
 
-// KeptBytes is how much of Config.KeptBytes is in use.
-func (w *Worker) KeptBytes() int { return w.keptBytes }
+// BytesKept is how much of KeptBytes is in use.
+func (w *Worker) BytesKept() int { return w.keptBytes }

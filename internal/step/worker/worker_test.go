@@ -27,12 +27,12 @@ func forwardedWorker(t *testing.T, w *Worker) *Worker {
 	if !exists {
 		t.Fatal("there is no task")
 	}
-	w.Done(task, Result{Data: []byte("output")})
+	w.Done(task, Result{Data: []byte("output"), IsRepeatable: true})
 	return w
 }
 
 func TestOnlyTheNeighbourIsHeard(t *testing.T) {
-	w := forwardedWorker(t, New(me.Worker, Config{Deterministic: true}))
+	w := forwardedWorker(t, New(me.Worker, Config{}))
 	restarted := step.Seat{Worker: step.Worker{Peer: 2, Incarnation: 1}, Number: 2}
 	for _, route := range []Route{{key, restarted, me}, {key, step.Seat{}, me}, {key, next, next}, {step.Key{Step: 1, Plan: 2, Entry: 1}, next, me}} {
 		w.Request(Request{Route: route, Outputs: first})
