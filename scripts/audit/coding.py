@@ -25,15 +25,16 @@ def rotation(names):
 
 
 @functools.lru_cache(1024)  # the judge replays the first steps for each planted lie
-def at_a_rate(data: bytes, sixteenths: int, key: int) -> tuple[bytes, rates.Floats]:
-    return rates.code(np.frombuffer(data, "<f4"), sixteenths, key)
+def at_a_rate(data: bytes, sixteenths: int, key: int, with_bytes: bool) -> tuple[bytes, rates.Floats]:
+    return rates.code(np.frombuffer(data, "<f4"), sixteenths, key, with_bytes=with_bytes)
 
 
-def code(values, first, bits, names):
-    """Returns a chunk's bytes, and what they decode to. Its values must be finite."""
+def code(values, first, bits, names, with_bytes=False):
+    """Returns a chunk's bytes if they are wanted, and what they decode to. Its values must be finite."""
     if bits == LOSSLESS:
         return values.tobytes(), values
-    return at_a_rate(values.tobytes(), bits - RATE, int(mix(rotation(names) + np.uint64((first + 1) * GOLDEN % 2**64))[0]) % 2**32)
+    key = int(mix(rotation(names) + np.uint64((first + 1) * GOLDEN % 2**64))[0]) % 2**32
+    return at_a_rate(values.tobytes(), bits - RATE, key, with_bytes)
 
 
 def mean(weighted):
@@ -79,7 +80,7 @@ def result(receipt, inputs):
             _, average = mean((total, code(v, first, finest, (*step, 1, g))[1]) for g, (total, v) in means.items())
         else:
             [(_, average)] = means.values()
-        coded, values = code(average, first, bits, (*step, 2, 0))
+        coded, values = code(average, first, bits, (*step, 2, 0), with_bytes=True)
         chunks.append(coded)
         decoded.append(values)
     return blake3(b"".join(blake3(c).digest() for c in chunks)).hexdigest(), b"".join(chunks), np.concatenate(decoded)

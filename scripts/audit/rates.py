@@ -77,8 +77,8 @@ class Tokens:
         )
 
 
-def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
-    """Returns the chunk's bytes, and what they decode to."""
+def code(x: Floats, s: int, key: int, *, with_bytes: bool) -> tuple[bytes, Floats]:
+    """Returns the chunk's bytes, which take most of the time, and what they decode to."""
     size = 64 + s * min(128, math.ceil(len(x) / 128) + 3)
     edges, levels = segments(x, size // 16 - 3)
     lengths, peaks = np.diff(edges), np.maximum.reduceat(np.abs(x), edges[:-1]).astype(float)
@@ -108,4 +108,5 @@ def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
     head = (
         struct.pack("<IH", key, len(levels)) + np.column_stack([lengths, halves * (peaks > 0)]).astype("<u2").tobytes()
     )
-    return (head + bytes(tokens)).ljust(size, b"\0"), np.where(live, (q - d) * steps, np.float32(0))
+    coded = (head + bytes(tokens)).ljust(size, b"\0") if with_bytes else b""
+    return coded, np.where(live, (q - d) * steps, np.float32(0))
