@@ -41,6 +41,8 @@ A whole bit takes 1.125 on the link, and a rate of 1 takes 1.03. So **narrow row
   At 1 bit, a liar's part can then have 2.9 times the bound's norm, where it could have 1.7. The average's own limit is much as it was.
 - A peer that was no member checks a result's norm by itself. It allowed for members at 1 whole bit, and the leader for a rate of 0.75, so liars could have had it give zeros where members got the average. It now allows for the coarsest rate.
 
+The audit's Python is slower at rates. Its trial `drafts-target` takes about 4 minutes of a core to judge, though it now makes only the result's bytes.
+
 ## Wrong guesses
 
 - **That rates have no bias at all.** The old coder's test of flat blocks found one: where a chunk's values are all but equal, the step that fits depends on the dithers, and they come out up to 0.03% off. A spike that is coded more finely than float32 is off by its last bit.

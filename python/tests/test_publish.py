@@ -36,7 +36,7 @@ optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.start(), model, torch.opt
 while True:
     optimizer.zero_grad()
     (-model.weight.sum()).backward()
-    optimizer.step(weight=1)
+    optimizer.step(weight=1, loss=1.0)
     print("stepped at {lr}")
 """
 # No recipe shows a hook.
