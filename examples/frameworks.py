@@ -4,6 +4,7 @@ It then trains one process on the same batches, and compares. The lines marked "
 """
 
 import argparse
+import collections
 import copy
 import json
 import logging
@@ -100,11 +101,14 @@ def with_accelerate(peer: swarmweave.Peer, model: Any, batch_size: int, way: Way
     model, optimizer, scheduler, loader = accelerator.prepare(model, swarm, swarm.scheduler, loader)  # swarm
     if folder.exists():
         accelerator.load_state(min(folder.iterdir(), key=lambda path: int(path.name)))
+    losses: collections.deque[float] = collections.deque(maxlen=ACCUMULATED)  # swarm
     for batch in loader:
         if swarm.steps >= way.steps:  # swarm
             break
         with accelerator.accumulate(model):
-            swarm.loss = loss = model(**batch).loss  # swarm
+            loss = model(**batch).loss
+            losses.append(loss.item())  # swarm
+            swarm.loss = sum(losses) / len(losses)  # swarm
             accelerator.backward(loss)
             optimizer.step()
             scheduler.step()
