@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -53,6 +54,23 @@ func TestAPeerAsksToBeLetGoOnlyOnceItHasReadAllItsStates(t *testing.T) {
 	testkit.Eventually(t, "it part", func() bool { return p.nextReport().Standing.Parting })
 	p.hearStay(false, true)
 	<-left
+}
+
+func TestAPeerThatWaitsForAnArchiveShowsItsFilesMeanwhile(t *testing.T) {
+	p, _ := peerWithAState(t)
+	p.examine(t.Context(), p.openSnapshots()[0], false, p.state.restore)
+	p.state.EndChecking()
+	now := time.Now()
+	p.core.Leave(now)
+	for _, stay := range []bool{true, false} {
+		p.core.Obey(now, &pb.Order{Epoch: 1, Stay: &stay, Unarchived: true})
+		if presence := p.core.Part(now); presence.IsOver() || !p.core.Report(now).Standing.Parting {
+			t.Errorf("told to stay: %v, it is at %d, and reports %v", stay, presence, p.core.Report(now).Standing)
+		}
+	}
+	if presence := p.core.Part(now.Add(3 * time.Second)); presence != core.Released {
+		t.Errorf("in the end it is at %d", presence)
+	}
 }
 
 func TestAPeerWhoseTrainerWasRefusedPartsLikeAnyOther(t *testing.T) {

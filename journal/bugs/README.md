@@ -584,6 +584,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [A hand-in on first weights could crash a peer that had no seat](a-seatless-hand-in-crashes-its-peer.md)
 - [An RWKV was cut, and crashed in its first microbatch](a-cut-rwkv-crashes.md)
 - [In Lightning, a list of images was declined for its channels](a-detection-batch-is-refused.md)
 - [An idle peer saved the mean of an index that is kept as a float](a-float-pointer-is-averaged.md)
@@ -633,6 +634,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A peer that was stopped stayed for as long as any key asked for one chunk](asking-keeps-a-leaver-for-ever.md)
 - [Trainers that share a busy machine starve each other](spinning-threads-starve-trainers.md)
 - [A rewind did nothing until a volunteer came](a-rewind-waits-for-a-volunteer.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](an-empty-hand-in-aborts-every-step.md)
@@ -776,6 +778,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 - [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
 - [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
+- [Peers that were stopped together could not see each other's saves, and left no last checkpoint](a-lingering-leaver-hides-its-save.md)
 - [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [A replica that two had borne out went on dissenting](a-borne-out-follower-still-dissents.md)
 - [One member could choose the state's size that the planner counts on](a-claimed-size-reaches-the-planner.md)

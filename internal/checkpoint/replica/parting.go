@@ -31,7 +31,7 @@ func (r *Replica) Part(willing bool) { r.willing = willing }
 // IsParting reports whether it is willing, and has not been let go.
 func (r *Replica) IsParting() bool { return r.willing && r.stay }
 
-// Lingers reports whether a peer that was stopped so long ago should not part yet. An archive may have just come back.
+// Lingers reports whether a peer that was stopped so long ago should not go yet, though it is let. An archive may have just come back.
 func (r *Replica) Lingers(since time.Duration) bool {
 	return r.IsUnarchived() && since < archiveIsHeardIn
 }

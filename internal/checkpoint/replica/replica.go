@@ -178,7 +178,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 	o, j := r.goalOrigin(), &r.journey
 	standing := &pb.Standing{
 		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost || r.duty.isStranded && !r.isArchive, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
-		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
+		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.willing, KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
 		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.ifPresent(r.footing.GetUnauditedStep()), InDoubt: len(r.duty.unlike) > 0 || r.isStranded(),
 		Unattended: now.Sub(r.heardAt) > r.patience(),

@@ -34,10 +34,12 @@ type commons struct {
 	estimator *estimator.Estimator
 	registrar *registrar.Registrar
 	archives  *keepers.Archives
-	plans     *plans.Book
-	surveyor  *survey.Surveyor
-	allChurn  churn.Tally // as of the last tick
-	ending    rest.Ending
+	// hadArchive says that one worked when the registrar last had a view, by which it lets leavers go.
+	hadArchive bool
+	plans      *plans.Book
+	surveyor   *survey.Surveyor
+	allChurn   churn.Tally // as of the last tick
+	ending     rest.Ending
 
 	stages      []*stage
 	volunteers  map[uint64]*volunteer

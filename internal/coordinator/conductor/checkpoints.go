@@ -53,6 +53,7 @@ func (c *Conductor) tendStates(now time.Time) {
 		c.registrar.Revoke(id)
 	}
 	view := c.view(now)
+	c.hadArchive = c.archives.Work(now)
 	c.registrar.Tick(now, view)
 	for _, id := range c.withStandings() {
 		c.pursue(now, c.volunteers[id])

@@ -157,7 +157,7 @@ func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Course, order.NextCourse = c.coursesOf(v)
 	order.Duties, order.Suspended = v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
-	order.Unarchived = v.last.GetStanding() != nil && !c.archives.Work(now)
+	order.Unarchived = v.last.GetStanding() != nil && (!c.hadArchive || !c.archives.Work(now))
 	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.directions.Ways, v.directions.Calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }

@@ -24,8 +24,8 @@ const (
 
 // A Presence says how far a peer has come with leaving.
 //
-//	Staying -> Unadvised -> Lingering -> Parting -> Released
-//	               '-> Forsaken <---------'  '----> Unserved
+//	Staying -> Unadvised -> Parting -> Released or Unserved
+//	               '-----------'-----> Forsaken
 type Presence int
 
 // The presences. From Unadvised on the peer is in no round, and with the last three it may stop.
@@ -33,8 +33,6 @@ const (
 	Staying Presence = iota
 	// Unadvised waits until a peer that has restarted knows which states it has, and whether to stay.
 	Unadvised
-	// Lingering waits a moment for an archive that may have just come back.
-	Lingering
 	// Parting serves its files for as long as the leader wants that.
 	Parting
 	// Released has been let go.
@@ -90,16 +88,11 @@ func (c *Core) Leave(now time.Time) {
 // Part takes a peer that leaves as far as it can go now.
 func (c *Core) Part(now time.Time) Presence {
 	assert.That(c.IsLeaving(), "Leave comes before Part")
-	for was := Staying; c.presence != was; {
-		was = c.presence
-		switch was {
-		case Unadvised:
-			c.awaitAdvice(now)
-		case Lingering:
-			c.linger(now)
-		case Parting:
-			c.handOver(now)
-		}
+	if c.presence == Unadvised {
+		c.awaitAdvice(now)
+	}
+	if c.presence == Parting {
+		c.handOver(now)
 	}
 	return c.presence
 }
@@ -126,19 +119,18 @@ func (c *Core) isForsaken(now time.Time) bool {
 func (c *Core) awaitAdvice(now time.Time) {
 	switch {
 	case !c.isUnsure():
-		c.presence, c.since = Lingering, now
+		c.beginParting(now)
 	case now.Sub(c.since) > PartingPatience || c.isForsaken(now):
 		c.presence = Forsaken
 		c.log.Warn("no conductor has said whether the archive has this peer's state, which may be the last copy. " + keepFolder)
 	}
 }
 
-func (c *Core) linger(now time.Time) {
-	if !c.stranded && !c.isForsaken(now) && c.State.Lingers(now.Sub(c.since)) {
-		return
-	}
-	c.State.Part(!c.stranded) // only now, or it might be let go for the older states that it has read first
-	c.presence, c.archivedBytes = Parting, c.State.ArchivedBytes()
+// beginParting shows the leader the files again, which it has not counted on since Leave. Any sooner, the peer might be let go
+// for the older states that it has read first.
+func (c *Core) beginParting(now time.Time) {
+	c.State.Part(!c.stranded)
+	c.presence, c.since, c.archivedBytes = Parting, now, c.State.ArchivedBytes()
 	c.host.Wake(ReportDue)
 	if c.State.IsParting() {
 		c.log.Info("leaving as soon as the run's archive, or a newcomer, has what it needs from this peer; interrupt again to leave at once")
@@ -149,8 +141,9 @@ func (c *Core) handOver(now time.Time) {
 	if bytes := c.State.ArchivedBytes(); bytes != c.archivedBytes {
 		c.archivedBytes, c.wantedAt = bytes, now
 	}
+	lingers := !c.stranded && !c.isForsaken(now) && c.State.Lingers(now.Sub(c.since))
 	switch {
-	case !c.State.IsParting():
+	case !c.State.IsParting() && !lingers:
 		c.release()
 	case c.isForsaken(now):
 		c.giveUp(Forsaken)
