@@ -261,6 +261,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The guard gets its evidence](560-the-guard-gets-its-evidence.md)
 - [A scale is borne out by three](561-a-scale-is-borne-out.md)
 - [What no guard can tell](562-what-no-guard-can-tell.md)
+- [One core for the peer](520-one-core-for-the-peer.md)
 - [A stream resumes provably, or is refused](570-a-stream-resumes-provably.md)
 - [Trying an optimizer before it is the run's](571-trying-an-optimizer.md)
 - [Several optimizers as one state](572-several-optimizers.md)

@@ -36,8 +36,9 @@ type labSimCommand struct {
 	// (journal/370-stricter-judges.md).
 	Guard bool `help:"Give each training story vectors like gradients, and turn the guard on."`
 	// Both are off by default, so that a sweep tries both terms. Turn one on to try it alone. There is no gain to measure (journal/550-two-machines.md).
-	Production bool `xor:"terms" help:"Put every run into production, where nothing may rest on one machine. By default a third are."`
-	Trial      bool `xor:"terms" help:"Make every run a trial."`
+	Production bool   `xor:"terms" help:"Put every run into production, where nothing may rest on one machine. By default a third are."`
+	Trial      bool   `xor:"terms" help:"Make every run a trial."`
+	Retake     uint64 `help:"Keep each seed's swarm and planned faults, and have all later dice fall anew, in the way that has this number."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
@@ -74,6 +75,7 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		} else if !c.Trial {
 			c.Story[i] = c.Story[i].OnDrawnTerms()
 		}
+		c.Story[i] = c.Story[i].Retake(c.Retake)
 	}
 	var s sim.Summary
 	if c.Verbose {

@@ -16,4 +16,6 @@ With a target, `rough` 93000000, 93000036 and 93000115 take 1.9 to 2.6 floors, a
 
 All those seeds pass since [a sender takes no lull for a fall](../262-behind-a-household.md). But 2 of 150 fresh seeds with a target still fail so, and were not traced.
 
-**Test.** `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` runs those two, and is expected to fail.
+5500145 passed only by luck: 5 of 12 retakes failed on that same build.
+
+**Test.** `TestAMemberOnARoughLineHasItsResultNearTheFloor` runs it, and is expected to fail.

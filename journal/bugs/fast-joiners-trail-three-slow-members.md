@@ -11,4 +11,5 @@ Nor does a round wait for it, as with overlap the microbatches are over by then.
 
 **Not tried.** A respite in any stage. In a large run somebody is always joining, and each could then stop the whole pipeline. `starvesJoiners` would not confine that to this case: by its estimate these three have room. A respite only for a joiner whose uplink exceeds all the members' together might.
 
-**Test**, marked as expected to fail: `TestFastJoinersBesideThreeSlowMembersGetInAsSoon`. Its joiners take 246 s, where they take under 70 s beside one such member.
+**Test.** None shows it. In `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` the joiners took 246 s, but only as the simulator's peer did not have parcels yield to fetches, as a real one does.
+On [the real core](../520-one-core-for-the-peer.md) they take under 90 s. So the audit's case may have another cause.

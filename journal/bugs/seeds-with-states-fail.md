@@ -28,4 +28,7 @@ Two more were traced at their old commits:
 - `states --heavy` 714001481 committed with one copy after all lost power. It fails at the parent of `283d83a3` and passes at it, which is [its fix](a-waking-member-lets-one-disk-commit.md).
 - `states --heavy --target` 714003154 fails at `c080e2a8`. Of three members of step 1, one was moved before it had saved, and one was a forger that the organiser revoked. After 30 s the third's true state was written as one machine's, and not settled. The mover had loaded another stage's state, and had none to give. That can still happen, and [a production run exports no such file](../550-two-machines.md).
 
+The table's seeds replay on `009f696a`, and have [since moved](../520-one-core-for-the-peer.md#seeds). No retake that was tried shows 970004130 or 960005518, so those have no test.
+`overlap` 76000025 is one more whose microbatches go on past their limit: after a worker's death and three takeovers, the dealer waits for over 90 s.
+
 **Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep`, `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` and each case of `TestOtherSeedsWithStates` are expected to fail.

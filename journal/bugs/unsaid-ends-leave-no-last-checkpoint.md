@@ -18,4 +18,5 @@ Of a large state only three save the last step, so two mishaps among five traine
 **A case that has a fix left.** Of four saves two are alike, but a leaver's is tried only twice, and each may meet a wrong one both times (`states` 970000149).
 To pair like digests first would let two keys in league have themselves drawn. To try every pair once was not built.
 
-**Tests.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep`, `TestTwoLikeSavesOfFourLeaveTheLastStep` and `TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep` are expected to fail.
+**Tests.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` and `TestTwoThatDriftApartAndEndUnannouncedLeaveTheLastStep` are expected to fail.
+The two seeds above replay on `009f696a`, and have [since moved](../520-one-core-for-the-peer.md#seeds).

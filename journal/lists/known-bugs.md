@@ -104,7 +104,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K98 | fixed | [With overlap, an edition's first step aborts](../bugs/an-editions-first-step-aborts-with-overlap.md) |  |
 | K99 | fixed | [A refused trainer is served once another edition is coming](../bugs/a-refused-trainer-is-served-before-an-edition.md) |  |
 | K100 | open | [A joiner fetches no result until it has a seat](../bugs/a-joiner-fetches-nothing-without-a-seat.md) | `TestAJoinerGetsAMissedResultBeforeItHasASeat` |
-| K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` |
+| K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestAMemberOnARoughLineHasItsResultNearTheFloor` |
 | K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
 | K103 | assumed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) |  |
 | K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | `TestANewLeaderDoesNotDealALostRepeatAgain` |
@@ -131,7 +131,7 @@ The proofs and later finds that are not fixed.
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
-| [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | `TestFastJoinersBesideThreeSlowMembersGetInAsSoon` |
+| [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | no test |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [Once, a stage of four founders had only three](../bugs/a-founder-is-not-placed.md) | no test |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |

@@ -24,13 +24,13 @@ func (w *world) chooseAhead(seed uint64) {
 func (t *trainer) sittingFor(step uint64, isIdle bool) *sitting {
 	s := t.ahead
 	if s != nil && s.step > step {
-		return &sitting{step: step, base: t.model}
+		return &sitting{step: step, base: t.model, isIdle: isIdle}
 	}
 	if t.ahead = nil; s != nil && s.step == step && !isIdle {
 		return s
 	}
-	s.rise()
-	return &sitting{step: step, base: t.model}
+	t.giveUp(s)
+	return &sitting{step: step, base: t.model, isIdle: isIdle}
 }
 
 func (t *trainer) askAhead(c *call) {
@@ -45,13 +45,9 @@ func (t *trainer) workAhead() {
 	if t.ahead == nil || t.ahead.over || t.busy || p.w.now < p.habits.hungUntil {
 		return
 	}
-	if t.ahead.base.at != nil && !t.replica.MayCompute(t.ahead.step) {
-		t.ahead.rise()
-		t.ahead = nil
-	} else if t.serve(t.ahead) {
+	if isVoid := t.serve(t.ahead); isVoid {
 		t.ahead = nil
 	}
-	p.settle()
 }
 
 // checkBase holds that a counted gradient is of the state which the ledger calls for, as is every other of its step.

@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 )
 
 // Archiving is a training story with a state and an archive, in which all the volunteers of a stage, or of the run, are wiped.
@@ -72,36 +73,36 @@ func (w *world) brewRot(seed uint64) {
 	}
 }
 
-// An archivist drives the real archive, as package peer does.
+// An archivist is the vault of a core's archive, and runs its scripts.
 type archivist struct {
 	*peer
-	copies *archiver.Archive
+	*core.Archive
 	// scripts are by stage. Without a script, they only do their shelves' chores.
 	scripts []*trainer
 }
 
 func (p *peer) newArchivist() *archivist {
 	a := &archivist{peer: p}
-	a.copies = archiver.New(p.member, p.w.chunkValues, a, p.records...)
+	mandate := replica.Mandate{HasScript: p.w.hasScript, TrustedStep: math.MaxUint64} // the organiser accepts a missed audit
+	a.Archive = p.core.NewArchive(a, mandate, p.records)
 	return a
 }
 
 func (a *archivist) NewStage(stage uint32) (*shelf.Shelf, *replica.Replica) {
-	t := &trainer{peer: a.peer, shelf: shelf.New(a.member, a.w.chunkValues, a)}
-	t.replica, a.scripts = replica.New(a.clock(), a.member, t.shelf, true), append(a.scripts, t)
-	t.replica.Instruct(replica.Mandate{HasScript: a.w.hasScript, TrustedStep: math.MaxUint64}) // the organiser accepts a missed audit
-	t.replica.Stand(a.footings[stage], func(next *pb.Footing) error {
+	t := &trainer{peer: a.peer}
+	t.held, a.scripts = a.AddStage(a.clock(), a, t.do), append(a.scripts, t)
+	t.held.Stand(a.footings[stage], func(next *pb.Footing) error {
 		if a.isFull() {
 			return errDiskFull
 		}
 		a.footings[stage] = next
 		return nil
 	})
-	return t.shelf, t.replica
+	return t.held.Shelf, t.held.Replica
 }
 
 func (a *archivist) script(stage uint32) *trainer {
-	a.copies.Stage(stage)
+	a.Copies.Stage(stage)
 	return a.scripts[stage]
 }
 
@@ -128,7 +129,7 @@ func (a *archivist) Commit(deposit member.File, as *pb.Snapshot, _ *pb.Receipt) 
 	return nil
 }
 
-func (a *archivist) Keeps(item *shelf.Item) bool { return a.copies.Keeps(item) }
+func (a *archivist) Keeps(item *shelf.Item) bool { return a.Copies.Keeps(item) }
 
 func (a *archivist) Record(c *pb.Checkpoint) error {
 	if a.isFull() {
@@ -158,12 +159,12 @@ func (a *archivist) restoreItem(f *file) {
 	case f.synced == nil:
 		f.Remove()
 	case f.isDeposit:
-		a.copies.Deposited(a.copies.HoldDeposit(f.archived, f, fingerprint, chunks), true)
+		a.Copies.Deposited(a.Copies.HoldDeposit(f.archived, f, fingerprint, chunks), true)
 	default:
 		if !slices.Equal(f.data, f.synced) { // it was mended in place, and package peer syncs what it takes up
 			f.keep()
 		}
-		a.script(f.archived.Stage).shelf.AddResult(f.archived, f, fingerprint, chunks)
+		a.script(f.archived.Stage).held.Shelf.AddResult(f.archived, f, fingerprint, chunks)
 	}
 }
 
@@ -175,48 +176,38 @@ func (a *archivist) setAside(damaged *file) {
 
 func (a *archivist) scrub() {
 	for _, t := range a.scripts {
-		for _, item := range slices.Concat(t.shelf.States(), t.shelf.Results()) {
+		for _, item := range slices.Concat(t.held.Shelf.States(), t.held.Shelf.Results()) {
 			if f := item.File.(*file); f.synced != nil && !f.failsRead() && f.isDamaged() {
 				a.setAside(f)
-				t.shelf.Drop(item)
+				t.held.Shelf.Drop(item)
 			}
 		}
 	}
 	a.soon(scrubEvery, a.scrub)
 }
 
-func (a *archivist) summary() *pb.ArchiveReport {
-	if !a.restored {
-		return &pb.ArchiveReport{}
-	}
-	report := a.copies.Report(a.clock())
-	a.w.judge.checkArchive(report)
-	return report
+func (a *archivist) Assess(_ time.Time, report *pb.ArchiveReport) { a.w.judge.checkArchive(report) }
+
+func (a *archivist) Condition() archiver.Disk {
+	return archiver.Disk{Full: a.isFull(), Unread: housing{a.peer}.HasUnread()}
 }
 
-func (a *archivist) heed(order *pb.Order) {
-	if !a.restored || len(order.ArchiveAdvice) == 0 {
-		return
-	}
-	for stage, advice := range order.ArchiveAdvice {
-		a.noteAdvice(a.script(uint32(stage)).shelf.Advice(), advice.Advice)
-	}
-	a.copies.Heed(order.ArchiveAdvice, archiver.Disk{Full: a.isFull(), Unread: a.hasUnread()})
+func (a *archivist) Seal(d *archiver.Deposit) {
+	a.sync(func() { a.Deposited(d, d.File.(*file).keep()) })
 }
 
 func (a *archivist) tend() {
-	for stage, t := range a.scripts[:a.copies.Stages()] {
-		if work, _ := a.copies.Next(a.clock(), uint32(stage)); work.Seal != nil { // a full disk is tried again
-			a.sync(func() { a.copies.Deposited(work.Seal, work.Seal.File.(*file).keep()) })
+	for stage, t := range a.scripts[:a.Copies.Stages()] {
+		if a.w.hasScript {
+			t.giveRecipe()
 		}
-		t.do(t.replica.Tick(a.clock()))
+		a.Tend(a.clock(), uint32(stage))
 	}
 }
 
 // poll has each script catch up, which is all that it ever does.
 func (a *archivist) poll() {
-	a.peer.tend()
-	for _, t := range a.scripts[:a.copies.Stages()] {
+	for _, t := range a.scripts[:a.Copies.Stages()] {
 		if a.w.hasScript && !t.busy && a.w.now >= a.habits.hungUntil && t.catchUp() {
 			t.think(10*time.Millisecond, func() {})
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/pb"
+	api "github.com/commonweal/swarmweave/trainer"
 )
 
 // Beginning is a training story in which every trainer makes other first weights. Faults lie in wait for those who
@@ -44,7 +45,6 @@ func (t *trainer) initialise(leg replica.Leg) {
 	p, w := t.peer, t.peer.w
 	w.judge.checkGivenUp(p, t.model, w.firstModel(leg.At.Stage))
 	t.unchangedSince = nil
-	t.replica.Loaded(leg)
 	if !leg.Save {
 		w.say(p.name, "makes the state of stage %d before step 1", leg.At.Stage)
 		t.model = w.firstModel(leg.At.Stage)
@@ -58,13 +58,13 @@ func (t *trainer) initialise(leg replica.Leg) {
 		return
 	}
 	w.offered[string(saved.Digest)] = made.weights
-	request := t.replica.Offer(saved.Snapshot)
+	request := t.held.Offer(saved.Snapshot)
 	t.askAboutFirst(request, func() {
-		if !t.replica.Begins(saved.Snapshot) {
-			t.shelf.Drop(saved)
+		if !t.held.Begins(saved.Snapshot) {
+			t.held.Shelf.Drop(saved)
 			return
 		}
-		t.replica.AddSaved(t.replica.Saving(0), saved, t.sketch(made))
+		t.held.AddSaved(t.held.Saving(0), saved, t.sketch(made))
 		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.story == Beginning && w.climate == stormy && w.chance(0.5) {
 			w.after(w.upTo(pick(w.dice, time.Millisecond, time.Second)), func() {
 				w.strikeOne(p.machine, fault{"@, which has made first weights, fails", kind}, w.upTo(w.calmAt))
@@ -73,17 +73,33 @@ func (t *trainer) initialise(leg replica.Leg) {
 	})
 }
 
-// ask is for a leg. Stories that have no first weights in their ledger spend no time on it.
-func (t *trainer) ask(request *pb.FirstWeightsRequest) (isCurrent bool) {
-	if t.peer.w.recordsFirst {
-		t.askAboutFirst(request, func() {})
-		return false
+// giveRecipe has the peer refuse a trainer for as long as it has another.
+func (t *trainer) giveRecipe() {
+	switch isWrong, isRefused := t.peer.w.now < t.peer.habits.refusedUntil, t.held.Refusal() != nil; {
+	case isWrong && !isRefused:
+		t.held.Refuse("it has another recipe")
+	case isRefused && !isWrong:
+		t.held.Accept(t.edition, t.edition != nil)
 	}
-	t.replica.LearnFirst(request, &pb.FirstWeightsReply{Unrecorded: true})
-	return t.catchUp()
 }
 
-// askAboutFirst puts a request to the ledger, as package peer does, until it is answered.
+// ask is for a call. Stories that have no first weights in their ledger spend no time on it.
+func (t *trainer) ask(r *request, asked *pb.FirstWeightsRequest) {
+	w := t.peer.w
+	if !w.recordsFirst {
+		t.held.LearnFirst(asked, &pb.FirstWeightsReply{Unrecorded: true})
+		r.Answered(nil)
+		return
+	}
+	// A request for first weights that have given way meanwhile fixes nothing.
+	named := w.firsts[asked.Stage]
+	if r.Op != api.OpCatchUp && checkpoint.Same(asked.Fix, named.GetSnapshot()) && !named.Fixed && w.now-r.beganAt <= w.deadline() {
+		w.judge.checkFirstCopies(t.peer, asked.Fix)
+	}
+	t.askAboutFirst(asked, func() { r.Answered(nil) })
+}
+
+// askAboutFirst puts a request to the ledger until it is answered.
 func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
 	p, w := t.peer, t.peer.w
 	t.think(reportBusy+p.held()+p.delay, func() {
@@ -93,7 +109,7 @@ func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
 		}
 		reply := &pb.FirstWeightsReply{First: w.agreeOnFirst(request, p.name), DeadlineMs: w.settings.DeadlineMs}
 		t.think(w.ledger.latency(w.dice)+p.delay, func() {
-			t.replica.LearnFirst(request, reply)
+			t.held.LearnFirst(request, reply)
 			then()
 			p.ring()
 		})
@@ -116,24 +132,6 @@ func (w *world) agreeOnFirst(request *pb.FirstWeightsRequest, author string) *pb
 		w.named[request.Stage] = append(w.named[request.Stage], w.firstModel(request.Stage).weights)
 	}
 	return first
-}
-
-// clear reports whether a call may compute on its state yet, or whether it never may.
-func (t *trainer) clear(c *call) (cleared, void bool) {
-	p, w := t.peer, t.peer.w
-	if !w.recordsFirst || c.cleared {
-		return true, false
-	}
-	clearance := t.replica.Clear(c.model.at, c.model.start, w.now-c.beganAt)
-	if request := clearance.Request; request != nil {
-		// A request for first weights that have given way meanwhile fixes nothing.
-		if named := w.firsts[request.Stage]; checkpoint.Same(request.Fix, named.GetSnapshot()) && !named.Fixed && w.now-c.beganAt <= w.deadline() {
-			w.judge.checkFirstCopies(p, request.Fix)
-		}
-		t.askAboutFirst(request, func() {})
-	}
-	c.cleared = clearance == replica.Clearance{}
-	return c.cleared, clearance.Outdated
 }
 
 // checkFirstCopies holds that nobody makes first weights irreplaceable, within the deadline, before they are safe.

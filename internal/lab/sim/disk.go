@@ -178,8 +178,10 @@ func (p *peer) restore(files []*file) {
 	for _, f := range files {
 		p.restoreFile(f)
 	}
-	p.trainer.shelf.NoteReading(false)
+	p.trainer.held.NoteReading(false)
+	p.trainer.held.EndChecking()
 	if p.restored = true; p.archivist != nil {
+		p.archivist.IsRestored = true
 		p.archivist.scrub()
 	}
 }

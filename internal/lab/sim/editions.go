@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -95,21 +96,29 @@ func (w *world) beginEdition(t *term) {
 	w.strikeAt(writingCheckpoint)
 }
 
+var noControls = &pb.Controls{}
+
+// hearControls passes the organiser's on, if they are news.
+func (p *peer) hearControls() {
+	if latest := cmp.Or(p.w.controls, noControls); p.w.hasEditions && latest != p.controls && p.reachesLedger() {
+		p.controls = latest
+		p.core.HeedControls(latest)
+	}
+}
+
 // launch replaces a trainer that is not of the edition which its peer wants, and reports whether it is of that one already.
 func (t *trainer) launch() bool {
 	p, w := t.peer, t.peer.w
 	if !w.hasEditions {
 		return true
 	}
-	if p.reachesLedger() {
-		t.replica.NoteEdition(w.controls.GetEdition())
-	}
-	switch wanted := t.replica.Edition(p.clock()); {
+	p.hearControls()
+	switch wanted := t.held.WantedEdition(p.clock()); {
 	case wanted == nil:
 		return false
 	case t.edition == nil:
 		t.edition = wanted
-		t.replica.Admit(wanted, true)
+		t.held.Accept(wanted, true)
 	case t.edition.Number != wanted.Number:
 		w.say(p.name, "replaces its trainer of edition %d with one of %d", t.edition.Number, wanted.Number)
 		w.tally.Relaunches++

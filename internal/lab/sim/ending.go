@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/peer/core"
 )
 
 // The end of a run: nobody announces it, and yet its last step must be there to export.
 
-// As in package peer.
-const partingPatience = time.Minute
+const partingPatience = core.PartingPatience
 
 // end opens no more rounds. Each volunteer leaves soon after its trainer has finished. Some runs whose archive computes
 // lose all their volunteers instead, as soon as it has the last result.
@@ -91,38 +92,38 @@ func (p *peer) finish(saysSo bool) {
 	case t.isDone:
 		p.soon(max(restsAfter+saveTakes, t.savedAt-p.w.now)+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
 		return
-	case t.call == nil && t.model.at.GetStep() >= p.w.round:
-		t.isLast, t.isDone = saysSo, !saysSo
-	case t.call == nil && p.isToldOfEnd && !t.isLast: // package peer ends its wait with an error
+	case t.call == nil && t.model.at.GetStep() >= p.w.round && !t.isLast:
+		t.hangUp(t.catchingUp)
+		t.isLast, t.isDone, t.catchingUp, t.askAgainAt = saysSo, !saysSo, nil, 0
+	case t.call == nil && t.isToldOfEnd && !t.isLast:
 		t.isDone = true
 	}
 	p.soon(10*time.Millisecond, func() { p.finish(saysSo) })
 }
 
-// leave has the peer part for as long as it is told to, and then say goodbye.
+// leave has the peer part for as long as its core says, and then say goodbye.
 func (p *peer) leave() {
-	began, replica := p.w.now, p.trainer.replica
-	if p.leaving = true; !p.restored { // package peer first waits until it knows which states it has
-		p.soon(20*time.Millisecond, p.leave)
+	if !p.leaving {
+		p.leaving = true
+		p.soon(0, func() {
+			p.core.Leave(p.clock())
+			p.part()
+		})
+	}
+}
+
+func (p *peer) part() {
+	presence := p.core.Part(p.clock())
+	if !presence.IsOver() {
+		p.soon(core.PartEvery, p.part)
 		return
 	}
-	replica.Part(true)
-	p.ring()
-	var wait func()
-	wait = func() {
-		if stays := replica.IsParting() || (p.w.isEnding && replica.Lingers(p.w.now-began)); stays && p.w.now < began+partingPatience {
-			p.w.after(20*time.Millisecond, wait)
-			return
-		}
-		if p.w.say(p.name, "leaves"); !replica.IsParting() {
-			p.w.judge.checkGoodbye(p)
-		}
-		p.saidGoodbye = true
-		replica.Part(false)
-		p.ring()
-		p.w.after(400*time.Millisecond, p.stop)
+	if p.w.say(p.name, "leaves"); presence == core.Released {
+		p.w.judge.checkGoodbye(p)
 	}
-	wait()
+	p.saidGoodbye = true
+	p.core.SayGoodbye()
+	p.soon(core.GoodbyeTakes, p.stop)
 }
 
 // wantsLastStep has the ledger name the last state of each line that trained, and an archive that runs offer it as an export.
@@ -155,7 +156,7 @@ func (j *judge) wantsLastStep(trained []uint32) *want {
 		return nil
 	}
 	if a := w.archive; a != nil && a.peer != nil && len(trained) == int(w.settings.Stages) && len(w.lines()) == 1 {
-		if step := a.peer.archivist.summary().GetExportStep(); step < j.lastChange(0) {
+		if step := a.peer.archivist.Report(a.peer.clock()).GetExportStep(); step < j.lastChange(0) {
 			return &want{lastStepKept, fmt.Sprintf("the archive offers an export of step %d", step)}
 		}
 	}

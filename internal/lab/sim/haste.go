@@ -55,16 +55,6 @@ func hangOthers(w *world, spared *machine, until time.Duration) {
 	}
 }
 
-// isHeld reports whether the peer keeps a call's hand-in back. A trainer that is told so only asks again.
-func (t *trainer) isHeld(c *call) bool {
-	weight := 1.0
-	if t.peer.w.now < t.peer.habits.weightlessUntil {
-		weight = 0
-	}
-	_, held := t.peer.member.Held(c.step, weight)
-	return held
-}
-
 type heldKey struct{ epoch, plan, step, id uint64 }
 
 // checkHold goes by the ledger. Each abort for which a key handed in, and gave no weight, may double its hold once.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -151,7 +150,6 @@ func TestFastJoinersBesideALoneSlowMemberGetIn(t *testing.T) {
 // Beside one such member they are in after 90 s at most.
 func TestFastJoinersBesideThreeSlowMembersGetInAsSoon(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "fast-joiners-trail-three-slow-members", "no joiner has counted")
 	if e := enterPipeline(t, 3, 3, 6*time.Second, 2*time.Minute); !e.counted {
 		t.Error("no joiner has counted")
 	}

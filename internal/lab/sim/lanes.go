@@ -24,8 +24,7 @@ type lane struct {
 	broken     bool // frames from the neighbour were lost, and the member has yet to be told
 	answeredAt time.Duration
 
-	resets    int    // what was sent before the last one is void
-	flushedIn uint64 // the step
+	resets int // what was sent before the last one is void
 
 	meter         bandwidth.Meter
 	delivered     uint64            // all bytes so far
@@ -78,19 +77,10 @@ func (p *peer) receive(from *peer, sent *parcel) {
 		f = p.w.liar.frame(from, f)
 	}
 	p.lanes[from.index].receivedBytes += uint32(sent.size)
-	p.sender.Received(p.clock(), sent.size)
 	sent.lane.noteLag(sent.lag)
 	p.w.judge.arrived(from, f)
-	if f.Kind.IsPipeline() {
-		p.station.Receive(p.clock(), from.id, f)
-	} else {
-		p.member.Receive(p.clock(), from.id, f)
-	}
+	p.core.Receive(p.clock(), from.id, f, sent.size)
 	clear(f.Payload) // the real buffer is used again
-	p.settle()
-	if f.Kind == wire.Kept || p.station.HasTask() {
-		p.trainer.poll()
-	}
 }
 
 // tendLanes notices which neighbours answer, and tells the member of connections that broke and are back.
@@ -101,7 +91,7 @@ func (p *peer) tendLanes() {
 			continue
 		}
 		if lane.broken || p.w.now-lane.answeredAt > abandonedAfter {
-			p.member.Lost(m.id)
+			p.core.Lost(p.clock(), m.id)
 		}
 		if p.w.now-lane.answeredAt > unheardAfter {
 			lane.receivedBytes++ // the answer itself
@@ -111,12 +101,11 @@ func (p *peer) tendLanes() {
 	}
 }
 
-// flush drops a connection and all that waits in it, once in a step.
-func (p *peer) flush(other *peer, step uint64) {
-	if other == nil || p.lanes[other.index].flushedIn == step {
+// flush drops a connection and all that waits in it.
+func (p *peer) flush(other *peer) {
+	if other == nil {
 		return
 	}
-	p.lanes[other.index].flushedIn = step
 	for _, l := range [...]*lane{&p.lanes[other.index], &other.lanes[p.index]} {
 		l.resets, l.broken = l.resets+1, true
 	}
@@ -143,7 +132,7 @@ func (p *peer) fill(interval time.Duration) {
 		p.roughen(to.peer, filler)
 		lane.noteLag(filler.lag)
 		to.peer.lanes[p.index].receivedBytes += uint32(bytes)
-		p.sender.Note(bytes * max(1, load))
+		p.core.Sender.Note(bytes * max(1, load))
 	}
 }
 
@@ -151,12 +140,12 @@ func (p *peer) fillerRate(to *machine) float64 {
 	if p == nil || p.w.now > p.fillUntil || p.filler[to.index] == 0 || !p.isAnswered(to.peer) {
 		return 0
 	}
-	return p.filler[to.index] * min(1, p.sender.Budget()/p.fillerSum)
+	return p.filler[to.index] * min(1, p.core.Sender.Budget()/p.fillerSum)
 }
 
 // traffic reads the meters.
-func (p *peer) traffic(interval time.Duration) *pb.Traffic {
-	t := &pb.Traffic{IntervalUs: uint32(interval.Microseconds())}
+func (p *peer) traffic() (*pb.Traffic, pacing.Seen) {
+	t := &pb.Traffic{}
 	var queues []time.Duration
 	for _, m := range p.w.machines {
 		if n := p.neighbour(m); n != nil {
@@ -168,8 +157,7 @@ func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 			t.DeliveredBytes += uint64(n.DeliveredBytes)
 		}
 	}
-	p.sender.Observe(p.clock(), t, pacing.Seen{Queues: queues, AckBytes: uint64(p.w.ackShare * float64(t.ReceivedBytes))})
-	return t
+	return t, pacing.Seen{Queues: queues, AckBytes: uint64(p.w.ackShare * float64(t.ReceivedBytes))}
 }
 
 func (p *peer) neighbour(m *machine) *pb.Traffic_Neighbour {

@@ -163,7 +163,7 @@ func (f *forger) forge() {
 	if p := f.peer; p != nil && p.restored && p.advice != nil {
 		if stage := p.advice.Goal.Stage; w.ledger.lastStep(stage) > f.forgedFor[stage] {
 			f.forgedFor[stage] = w.ledger.lastStep(stage)
-			p.trainer.save(p.trainer.replica.Saving(f.forgedFor[stage]), w.judge.modelAfter(stage, f.forgedFor[stage]))
+			p.trainer.save(p.trainer.held.Saving(f.forgedFor[stage]), w.judge.modelAfter(stage, f.forgedFor[stage]))
 		}
 	}
 	if !f.gone {

@@ -34,6 +34,7 @@ type machine struct {
 	outUntil time.Duration // the end of a hiccup
 
 	files           []*file
+	isMarked        bool             // its disk says that the run has a state
 	records         []*pb.Checkpoint // of an archive
 	footings        [mostStages]*pb.Footing
 	unsyncedUntil   time.Duration // no sync returns before
@@ -97,7 +98,7 @@ func (m *machine) isNeeded() bool {
 func (m *machine) mayOwn() bool { return m.open && (m.declared == nil || *m.declared > 0) }
 
 func (m *machine) enrol() {
-	m.id, m.records = m.w.Uint64(), nil
+	m.id, m.records, m.isMarked = m.w.Uint64(), nil, false
 	m.w.byID[m.id] = m
 }
 

@@ -3,14 +3,18 @@ package sim
 import (
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	api "github.com/commonweal/swarmweave/trainer"
 )
 
 // A sitting is a trainer's work on the microbatches of one step.
 type sitting struct {
 	step     uint64
-	base     model          // on which they are computed
-	shift    *station.Shift // while it is seated
+	base     model    // on which they are computed
+	isIdle   bool     // it only waits for their end
+	asking   *request // while that lasts
+	isSeated bool
 	over     bool
 	kept     map[uint64]bool // between their two passes
 	finished []pass
@@ -26,74 +30,46 @@ type pass struct {
 	ahead      bool
 }
 
-// pipe works on the call's microbatches, as package peer has a trainer do. It reports whether they are over,
-// or whether the call is void.
-func (t *trainer) pipe() (over, void bool) {
-	p, c := t.peer, t.call
-	defer p.settle()
-	p.member.MeetTrainer()
-	t.askAhead(c)
-	if !c.idle && !c.over {
-		if void = t.serve(c.sitting); void || t.busy || !c.over {
-			return false, void
-		}
-	}
-	if len(c.finished) > 0 && !p.member.IsPast(c.step) && p.station.Disowns(c.step) {
-		return false, true
-	}
-	p.station.Await(p.clock(), c.step)
-	return p.station.MayHandIn(c.step, p.member), false
-}
-
 // serve takes a sitting as far as it can go now.
-func (t *trainer) serve(s *sitting) (void bool) {
-	p := t.peer
-	if s.shift == nil {
-		if void = t.sit(s); s.shift == nil {
-			return void
+func (t *trainer) serve(s *sitting) (isVoid bool) {
+	p, w := t.peer, t.peer.w
+	if s.asking == nil {
+		asked := core.Request{Op: api.OpPipeline, Step: s.step, Trainer: t.word(s.base), Idle: s.isIdle, Repeats: w.looksAhead}
+		if s.isIdle {
+			asked.Sketch = nil // which would say that its state has changed
+		}
+		s.asking, s.kept = t.open(asked), map[uint64]bool{}
+	}
+	action := t.next(s.asking)
+	if !s.isSeated && s.asking.Course() != nil {
+		if s.isSeated = true; s.base.at != nil {
+			w.judge.shown(p, s.base)
 		}
 	}
-	if void = s.shift.IsVoid(); !void {
-		if task := s.shift.Task(p.clock()); task != nil {
-			t.compute(s, *task)
-			return false
+	switch action := action.(type) {
+	case core.Compute:
+		t.compute(s, *action.Task)
+	case core.Finish:
+		if s.tally, s.over, s.asking = action.Tally, true, nil; s.tally.Early {
+			w.tally.Early++
+			w.say(p.name, "is done before its stage")
 		}
-	}
-	if void || p.station.IsPiped(s.step, p.member) {
-		if s.rise(); s.tally.Early {
-			p.w.tally.Early++
-			p.w.say(p.name, "is done before its stage")
+		if s.isSeated {
+			s.isSeated = false
+			t.think(w.upTo(pick(w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
 		}
-		t.think(p.w.upTo(pick(p.w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
+		if action.Err != nil {
+			w.say(p.name, "gives the microbatches of step %d up: %v", s.step, action.Err)
+		}
+		return action.Err != nil
 	}
-	return void
-}
-
-func (t *trainer) sit(s *sitting) (void bool) {
-	p := t.peer
-	shift := p.station.At(s.step)
-	if s.over = p.station.IsPiped(s.step, p.member); shift == nil || p.member.IsPast(s.step) {
-		return false
-	}
-	admission := shift.Admit(p.clock(), s.base.at)
-	if s.over = (s.over && admission != station.NotYet) || admission == station.TooLate; s.over || admission != station.Admitted {
-		return admission == station.Behind || (admission == station.Moved && !s.over)
-	}
-	if !shift.Sit(p.clock(), station.Sitter{HasState: s.base.at != nil, Repeats: p.w.looksAhead}) {
-		return false
-	}
-	if s.shift, s.kept = shift, map[uint64]bool{}; s.base.at != nil {
-		shift.Show(t.sketch(s.base))
-		p.w.judge.shown(p, s.base)
-	}
-	p.ring()
 	return false
 }
 
-// rise takes a nil sitting too.
-func (s *sitting) rise() {
-	if s != nil && s.shift != nil {
-		s.tally, s.shift, s.over = s.shift.Rise(), nil, true
+// giveUp takes a nil sitting too.
+func (t *trainer) giveUp(s *sitting) {
+	if s != nil {
+		t.hangUp(s.asking)
 	}
 }
 
@@ -105,7 +81,7 @@ func (t *trainer) compute(s *sitting, task station.Task) {
 	for _, microbatch := range task.Forget {
 		delete(s.kept, microbatch)
 	}
-	at := pass{task.Plan, s.step, task.Stage, task.Microbatch, s.shift.Course().Ahead}
+	at := pass{task.Plan, s.step, task.Stage, task.Microbatch, s.asking.Course().Ahead}
 	if task.Pass == station.Loss {
 		at.stage = task.Stages
 	}
@@ -127,39 +103,6 @@ func (t *trainer) compute(s *sitting, task station.Task) {
 				s.losses++
 			}
 		}
-		p.measure(s.shift, at, task)
-		s.shift.Done(p.clock(), output)
-		p.settle()
+		s.asking.Answer(p.clock(), core.Answer{Answer: api.Answer{InputSize: p.measure(at, task)}, Output: output, At: p.clock()})
 	})
-}
-
-// tickStation is the station's clock, which stops between steps.
-func (p *peer) tickStation() {
-	p.station.Tick(p.clock())
-	p.stationTicks = false
-	p.settle()
-}
-
-// settleStation does what the station's last event calls for.
-func (p *peer) settleStation() {
-	for _, letter := range p.station.Letters() {
-		p.transmit(letter.Hop, letter.Frame)
-	}
-	if p.station.IsBusy() && !p.stationTicks {
-		p.stationTicks = true
-		p.soon(station.TickEvery, p.tickStation)
-	}
-}
-
-// pumpStation sends all the microbatches that it may.
-func (p *peer) pumpStation() {
-	write, wake := p.station.Next(p.clock(), p.canSend)
-	for ; len(write.Frames) > 0; write, wake = p.station.Next(p.clock(), p.canSend) {
-		for _, f := range write.Frames {
-			p.transmit(write.Hop, f)
-		}
-	}
-	if !wake.IsZero() {
-		p.pumpIn(wake.Sub(p.clock()))
-	}
 }

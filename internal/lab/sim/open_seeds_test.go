@@ -29,10 +29,9 @@ func TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep(t *testing.
 
 func TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "seeds-with-states-fail", "the last checkpoint of stage 0 is of step")
-	if v := Run(706004606, nil, States).Violation; v != nil {
-		t.Error(v)
-	}
+	const symptom = "the last checkpoint of stage 0 is of step"
+	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
+	wantNoRetakeToShow(t, symptom, 706004606, States, 82)
 }
 
 func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T) {
@@ -44,18 +43,16 @@ func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T
 
 func TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "seeds-with-states-fail", "no 2 rounds in a row have answered every peer; in round 11,")
-	if v := Run(706006308, nil, States.WithTarget()).Violation; v != nil {
-		t.Error(v)
-	}
+	const symptom = "no 2 rounds in a row have answered every peer"
+	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
+	wantNoRetakeToShow(t, symptom, 706006308, States.WithTarget(), 36)
 }
 
 func TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", "edition 1 begins with step 2, and stage 0 has no settled checkpoint")
-	if v := Run(705001682, nil, Ties.AsHeavy().LookingAhead().WithEditions()).Violation; v != nil {
-		t.Error(v)
-	}
+	const symptom = "and stage 0 has no settled checkpoint"
+	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", symptom)
+	wantNoRetakeToShow(t, symptom, 705001682, Ties.AsHeavy().LookingAhead().WithEditions(), 32)
 }
 
 func TestALeaverStaysForTheNewcomersBesideADeadArchive(t *testing.T) {
@@ -88,26 +85,16 @@ func TestAnArchivesFirstStateWaitsForNoDeposit(t *testing.T) {
 
 func TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "rotten-first-weights-leave-one-machines-word", "the archive offers an export of step 0")
-	if v := Run(801016760, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
-		t.Error(v)
-	}
+	const symptom = "the archive offers an export of step 0"
+	testkit.KnownBug(t, "rotten-first-weights-leave-one-machines-word", symptom)
+	wantNoRetakeToShow(t, symptom, 801016760, States.WithTarget().AsHeavy(), 1)
 }
 
-func TestThreeSaversThatEndUnannouncedAndDifferLeaveTheLastStep(t *testing.T) {
+func TestTwoThatDriftApartAndEndUnannouncedLeaveTheLastStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 4, not 6")
-	if v := Run(801018416, nil, States.WithTarget().AsHeavy()).Violation; v != nil {
-		t.Error(v)
-	}
-}
-
-func TestTwoLikeSavesOfFourLeaveTheLastStep(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last checkpoint of stage 0 is of step 3, not 4")
-	if v := Run(970000149, nil, States).Violation; v != nil {
-		t.Error(v)
-	}
+	const symptom = "and the last checkpoint of stage 0 is of step"
+	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", symptom)
+	wantNoRetakeToShow(t, symptom, 44, Ties, 0)
 }
 
 func TestOtherSeedsWithStates(t *testing.T) {
@@ -115,22 +102,19 @@ func TestOtherSeedsWithStates(t *testing.T) {
 	for _, c := range []struct {
 		seed    uint64
 		story   Story
+		retake  uint64
 		symptom string
 	}{
-		{950002952, States.WithTarget(), "no 2 rounds in a row have answered every peer"},
-		{950005525, States.WithGuard(), "the archive's copy is long gone"},
-		{970004130, States.WithTarget().AsHeavy(), "though no volunteer has erred"},
-		{980003168, Archiving.WithTarget().AsHeavy(), "no 2 rounds in a row have answered every peer"},
-		{960000652, States, "after a trainer asked for microbatches"},
-		{960002379, States.AsHeavy(), "is undecided after"},
-		{960001089, Custody, "must not own"},
-		{960005518, Custody.WithTarget(), "archive removes a file of step 3"},
+		{950002952, States.WithTarget(), 33, "no 2 rounds in a row have answered every peer"},
+		{950005525, States.WithGuard(), 7, "the archive's copy is long gone"},
+		{980003168, Archiving.WithTarget().AsHeavy(), 2, "no 2 rounds in a row have answered every peer"},
+		{960000652, States, 209, "after a trainer asked for microbatches"},
+		{960002379, States.AsHeavy(), 66, "is undecided after"},
+		{960001089, Custody, 0, "must not own"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			testkit.KnownBug(t, "seeds-with-states-fail", c.symptom)
-			if v := Run(c.seed, nil, c.story).Violation; v != nil {
-				t.Error(v)
-			}
+			wantNoRetakeToShow(t, c.symptom, c.seed, c.story, c.retake)
 		})
 	}
 }

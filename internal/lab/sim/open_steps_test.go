@@ -51,10 +51,10 @@ func TestStormsCostNoMoreTimeThanTheyMust(t *testing.T) {
 }
 
 // wantNothingAvoidable fails for each drop or abort that the judge counts as avoidable, with its reason.
-func wantNothingAvoidable(t *testing.T, seed uint64) {
+func wantNothingAvoidable(t *testing.T, seed, retake uint64) {
 	t.Helper()
 	var transcript strings.Builder
-	if v := Run(seed, &transcript, Averaging).Violation; v != nil {
+	if v := Run(seed, &transcript, Averaging.Retake(retake)).Violation; v != nil {
 		t.Fatal(v)
 	}
 	var receipt string
@@ -70,26 +70,27 @@ func wantNothingAvoidable(t *testing.T, seed uint64) {
 func TestADiskThatIsFullForAMomentAbortsNoStep(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "a-briefly-full-disk-aborts-a-step", "no member could keep the result")
-	wantNothingAvoidable(t, 880345)
+	wantNothingAvoidable(t, 880345, 0)
 }
 
 func TestAFirstHandInBeforeTheDeadlineCounts(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "storms-drop-peers-avoidably", "no trainer has used it yet")
-	wantNothingAvoidable(t, 880024)
-	wantNothingAvoidable(t, 880437)
+	wantNothingAvoidable(t, 880024, 0)
+	wantNothingAvoidable(t, 880437, 0)
 }
 
 func TestASoundPeersUploadCountsInAStorm(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "storms-drop-peers-avoidably", "its upload did not finish within the deadline")
-	wantNothingAvoidable(t, 880390)
+	for retake := uint64(17); retake < 90 && !t.Failed(); retake++ {
+		wantNothingAvoidable(t, 880390, retake)
+	}
 }
 
 func TestAStormWithOverlapAndNoiseWaitsForNoStraggler(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "seeds-with-overlap-or-noise-fail", "waits for the straggler")
-	if v := Run(470000056, nil, States.WithNoise().AsHeavy().LookingAhead()).Violation; v != nil {
-		t.Error(v)
-	}
+	const symptom = "waits for the straggler"
+	testkit.KnownBug(t, "seeds-with-overlap-or-noise-fail", symptom)
+	wantNoRetakeToShow(t, symptom, 470000056, States.WithNoise().AsHeavy().LookingAhead(), 170)
 }

@@ -3,70 +3,67 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
-	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
-	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 )
 
-// These follow package peer.
 const (
-	reportBusy  = 250 * time.Millisecond
-	reportIdle  = 500 * time.Millisecond
+	reportBusy = core.BusyBeat
+	reportIdle = core.IdleBeat
+	// As in packages control and pacing.
 	seekAfter   = 1200 * time.Millisecond
 	fillerLease = 1500 * time.Millisecond
 )
 
-// A peer is one life of a machine's daemon. It stands in for package peer, and drives the real member, pacer,
-// station, shelf and replica.
+// A peer is one life of a machine's daemon: the real core, in a shell that stands in for package peer. It decides nothing.
 type peer struct {
 	*machine
 	process
 	id        uint64
-	member    *member.Member
-	station   *station.Station
+	core      *core.Core
+	member    *member.Member   // the core's
+	station   *station.Station // likewise
 	trainer   trainer
 	archivist *archivist // nil for a volunteer
 
-	life, reports uint64
-	address       string
-	leaving       bool
-	isToldOfEnd   bool // that the run has ended while it rested
-	reportDue     bool
-	restored      bool
-	stationTicks  bool
-	readAt        time.Duration
+	reportAt, pumpAt    time.Duration // of the earliest on the agenda, or never
+	isStirred, isToTend bool
+	stationTicks        bool
+	restored            bool // it has read its disk once
 
-	term      *term // where its orders come from
-	rank      pb.Rank
-	orderedAt time.Duration
-	introduce bool
-	pace      *pb.Pace
-	rest      *pb.Rest
-	startedAt time.Duration
+	term               *term // where its orders come from
+	orderedAt, heardAt time.Duration
+	incoming           provenance
+	controls           *pb.Controls // as it has last heard them
 
-	sender    pacing.Sender
-	fillerSum float64
-	pumpAt    time.Duration // of the earliest pump on the agenda, or never
-	pumping   bool
 	lanes     [mostMachines]lane
 	filler    [mostMachines]float64
+	fillerSum float64
 	fillUntil time.Duration
 
-	holding *member.Result
-
-	said           string     // of its standing, in the transcript
+	// The rest is for the judge, and the transcript.
+	startedAt      time.Duration
+	leaving        bool // its volunteer has stopped it
+	holding        *member.Result
+	said           string     // of its standing
 	advice         *pb.Advice // the last that a volunteer has heeded
 	disagreedAfter uint64     // the last step when it last heard of a disagreement of its own
 	disagreedIn    uint64     // that one's attempt, of which it hears again if it returns to the stage
 	claimed        model      // the last that its trainer has named
 	advisedSince   time.Duration
 	hearsay        // of its last advice
+}
+
+// A provenance is where an order has come from.
+type provenance struct {
+	from  *term
+	basis hearsay
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -77,17 +74,24 @@ func (m *machine) boot() {
 	if m.peer != nil || m.gone {
 		return
 	}
-	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now, startedAt: w.now}
-	p.member = member.New(m.id, w.chunkValues, m)
-	p.sender.Uplink.FrameBytes = max(w.magnified()*w.layout.Size(0), 1000)
-	p.station, p.trainer = station.New(m.id, p.life), trainer{peer: p, shelf: shelf.New(p.member, w.chunkValues, p)}
-	p.trainer.replica = replica.New(p.clock(), p.member, p.trainer.shelf, false)
+	p := &peer{machine: m, process: w.newProcess(), id: m.id, pumpAt: never, reportAt: never, startedAt: w.now, heardAt: w.now}
+	p.core = core.New(core.Config{
+		ID: m.id, Life: w.Uint64() | 1, ChunkValues: w.chunkValues, Storage: m, Links: wiring{p}, Lines: wiring{p}, Host: housing{p},
+		Hello: &pb.Hello{Declared: m.declared}, Launches: true, Log: slog.New(slog.DiscardHandler),
+	})
+	p.member, p.station = p.core.Member, p.core.Station
+	p.core.Sender.Uplink.FrameBytes = max(w.magnified()*w.layout.Size(0), 1000)
 	if w.isPipelined() && w.chance(0.8) && !m.habits.isUntimed {
 		p.station.Trial(m.computeTakes)
 	}
 	if m == w.archive {
 		p.archivist = p.newArchivist()
 	}
+	files := slices.Clone(m.files)
+	hasStates := m != w.archive && slices.ContainsFunc(files, func(f *file) bool { return f.snapshot != nil && !f.removed })
+	p.trainer = trainer{peer: p, held: p.core.NewHoldings(p.clock(), p, p.trainer.do)}
+	p.core.Open(p.clock(), p.trainer.held, hasStates, m.isMarked)
+	p.trainer.held.NoteReading(true)
 	m.peer = p
 	w.say(m.name, "starts (can be dialled: %v, may own: %v)", m.open, m.mayOwn())
 	for i := range p.lanes {
@@ -98,77 +102,89 @@ func (m *machine) boot() {
 			other.peer.lanes[m.index].broken = true
 		}
 	}
-	files := slices.Clone(m.files)
-	if m != w.archive && slices.ContainsFunc(files, func(f *file) bool { return f.snapshot != nil && !f.removed }) {
-		p.trainer.replica.Use()
-	}
-	p.trainer.shelf.NoteReading(true)
 	p.soon(w.upTo(time.Second), func() { p.restore(files) })
 	if m.open {
 		p.soon(6*m.delay, func() {
-			p.address = m.name
+			p.core.Address = m.name
 			p.ring()
 		})
 	}
-	p.soon(0, p.tick)
+	p.ring()
 	p.trainer.resume()
 }
 
-// tick is the peer's steady beat.
-func (p *peer) tick() {
-	interval := p.w.now - p.readAt
-	p.readAt = p.w.now
-	p.tendLanes()
-	p.fill(min(interval, reportIdle))
-	p.watchDisk()
-	p.member.Tick(p.clock())
-	p.tend()
-	p.wake()
-	p.trainer.poll()
-	p.report(p.traffic(interval))
-	every := reportIdle
-	if s := p.member.Schedule(); p.member.IsBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
-		every = reportBusy
-	}
-	p.soon(every, p.tick)
-}
-
-// ring has a report sent at once.
-func (p *peer) ring() {
-	if !p.reportDue {
-		p.reportDue = true
-		p.soon(0, func() {
-			p.reportDue = false
-			p.report(nil)
+// setAlarm does something after a delay, unless it is on the agenda for no later. That must clear the alarm.
+func (p *peer) setAlarm(alarm *time.Duration, delay time.Duration, do func(*peer)) {
+	if at := p.w.now + delay; at < *alarm {
+		*alarm = at
+		p.soon(delay, func() {
+			if *alarm == at {
+				do(p)
+			}
 		})
 	}
 }
 
-func (p *peer) report(traffic *pb.Traffic) {
-	p.reports++
-	report := &pb.Report{Life: p.life, Number: p.reports, Address: p.address, Leaving: p.leaving, Traffic: traffic}
-	if p.w.now < p.habits.refusedUntil {
-		report.Leaving, report.Refusal = true, "it has another recipe"
+// ring has a report sent at once.
+func (p *peer) ring() { p.setAlarm(&p.reportAt, 0, (*peer).sendReport) }
+
+// wake starts the pump.
+func (p *peer) wake() { p.setAlarm(&p.pumpAt, 0, (*peer).pump) }
+
+func (p *peer) pump() {
+	isAtWork, wake := true, time.Time{}
+	for isAtWork {
+		isAtWork, wake = p.core.Pump(p.clock())
 	}
-	p.member.Report(p.clock(), report)
-	if report.Standing = p.trainer.replica.Standing(p.clock()); report.Standing.GetSketch() != nil {
+	if p.pumpAt = never; !wake.IsZero() {
+		p.setAlarm(&p.pumpAt, wake.Sub(p.clock()), (*peer).pump)
+	}
+}
+
+// tickStation is the station's clock, which stops between steps.
+func (p *peer) tickStation() {
+	if p.stationTicks = p.core.TickStation(p.clock()); p.stationTicks {
+		p.soon(station.TickEvery, p.tickStation)
+	}
+}
+
+// stir has the trainer's calls go on in a moment, and with chores those of the holdings too.
+func (p *peer) stir(withChores bool) {
+	if p.isToTend = p.isToTend || withChores; !p.isStirred {
+		p.isStirred = true
+		p.soon(0, p.attend)
+	}
+}
+
+func (p *peer) attend() {
+	if p.isToTend {
+		p.tend()
+	}
+	p.trainer.poll()
+	p.isStirred, p.isToTend = false, false
+}
+
+// sendReport also does, on the beat, what has a clock of its own in package peer.
+func (p *peer) sendReport() {
+	if p.core.UntilBeat(p.clock()) == 0 {
+		p.tendLanes()
+		p.watchDisk()
+		p.hearControls()
+		p.tend()
+		p.trainer.poll()
+	}
+	p.reportAt = never
+	report := p.core.Report(p.clock())
+	p.setAlarm(&p.reportAt, p.core.UntilBeat(p.clock()), (*peer).sendReport)
+	if report.Standing.GetSketch() != nil {
 		p.w.judge.shown(p, p.claimed)
 	}
-	report.Shift, report.NextShift = p.station.Report(p.clock())
-	if p.archivist != nil {
-		report.Archive = p.archivist.summary()
-	}
-	p.admitUnread(report)
 	p.noteStandings(report)
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}
-	if p.introduce || p.term == nil {
-		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate()}
-		report.LandmarksUs = map[string]uint32{"coordinator": uint32(2 * p.delay.Microseconds())}
-		if s := p.member.Schedule(); s != nil && s.Excerpt == nil {
-			report.Hello.Schedule = s.Schedule
-		}
+	if report.Hello.GetSchedule().GetExcerpt() != nil { // as in package control
+		report.Hello.Schedule = nil
 	}
 	for _, t := range p.w.terms {
 		if t == p.term || p.term == nil || p.w.now-p.orderedAt > seekAfter {
@@ -180,58 +196,35 @@ func (p *peer) report(traffic *pb.Traffic) {
 // hasWitness reports whether the round has another member. Nothing could expose the error of a lone one.
 func (p *peer) hasWitness() bool { return p.member.Schedule().CountMembers() > 1 }
 
-func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
-	if !p.rank.Admit(order) {
+// hear gives the core an order.
+func (p *peer) hear(order *pb.Order, d provenance) {
+	p.incoming = d
+	counts := p.core.Obey(p.clock(), order)
+	if counts && (len(order.Duties) > 0 || (order.Pace != nil && order.Pace == p.core.Pace())) {
+		p.planFiller()
+	}
+}
+
+// noteOrder takes one that the core is about to obey.
+func (p *peer) noteOrder(order *pb.Order) {
+	p.term, p.orderedAt = p.incoming.from, p.w.now
+	if order.Advice != nil || order.ArchiveAdvice != nil {
+		p.hearsay, p.advisedSince = p.incoming.basis, cmp.Or(p.advisedSince, p.w.now)
+	}
+	if p.archivist != nil && p.restored {
+		for stage, advice := range order.ArchiveAdvice {
+			p.noteAdvice(p.archivist.script(uint32(stage)).held.Shelf.Advice(), advice.Advice)
+		}
+	}
+	if order.Advice.GetGoal() == nil {
 		return
 	}
-	if order.Advice != nil || order.ArchiveAdvice != nil {
-		p.hearsay, p.advisedSince = basis, cmp.Or(p.advisedSince, p.w.now)
+	p.noteAdvice(p.advice, order.Advice)
+	if order.Advice.DisagreedIn != p.disagreedIn && order.Advice.DisagreedIn != 0 {
+		p.disagreedIn = order.Advice.DisagreedIn
+		p.disagreedAfter, p.trainer.doubted = order.Advice.Goal.Step, p.trainer.model.number
 	}
-	if order.Introduce != p.introduce || from != p.term {
-		p.ring()
-	}
-	p.term, p.orderedAt, p.introduce = from, p.w.now, order.Introduce
-	if !order.Introduce {
-		p.rest = order.Rest
-	}
-	if p.archivist != nil {
-		p.archivist.heed(order)
-	}
-	if order.Epoch != 0 && !order.Introduce {
-		p.isToldOfEnd = order.Rest.GetRunIsOver()
-	}
-	if p.trainer.replica.Heed(order) {
-		p.noteAdvice(p.advice, order.Advice)
-		if order.Advice.DisagreedIn != p.disagreedIn && order.Advice.DisagreedIn != 0 {
-			p.disagreedIn = order.Advice.DisagreedIn
-			p.disagreedAfter, p.trainer.doubted = order.Advice.Goal.Step, p.trainer.model.number
-		}
-		p.advice = order.Advice
-	}
-	if order.Receipt != nil {
-		p.decide(order.Receipt)
-	}
-	before := p.member.Schedule()
-	if order.Schedule != nil && p.member.Follow(p.clock(), order.Schedule) {
-		p.w.judge.followed(p, before)
-		p.ring()
-	}
-	paced := false
-	if s := p.member.Schedule(); s != nil && order.Epoch == s.Epoch && order.Pace.GetSerial() == s.Serial {
-		p.pace, paced = order.Pace, true
-		p.member.Heed(p.clock(), order.Pace)
-	}
-	p.member.LearnWays(order.Ways)
-	if p.member.Serve(p.clock(), order.Epoch, order.Duties) {
-		p.ring()
-	}
-	if paced || len(order.Duties) > 0 {
-		p.followPaces()
-	}
-	p.station.Steer(p.clock(), order, p.member)
-	p.station.Measure(p.pace.GetEstimate())
-	p.tend()
-	p.trainer.poll()
+	p.advice = order.Advice
 }
 
 func (p *peer) noteAdvice(was, is *pb.Advice) {
@@ -254,50 +247,26 @@ func (p *peer) noteStandings(report *pb.Report) {
 	p.said = words
 }
 
-func (p *peer) decide(receipt *pb.Receipt) {
-	p.member.Decide(receipt)
-	p.trainer.shelf.Note(receipt)
+// noteHolding tells the judge of a result that has just become whole.
+func (p *peer) noteHolding() {
+	was := p.holding
+	if p.holding = p.member.Holding(); p.holding != nil && p.holding != was {
+		p.w.say(p.name, "holds a whole result")
+		s := p.member.Schedule()
+		p.w.judge.wasWhole[stepKey{s.GetStage(), s.GetStep()}] = true
+		p.w.strikeAt(holdingResult)
+	}
 }
 
-func (p *peer) followPaces() {
+// planFiller takes the rates of the filler from the paces, as here it flows without frames.
+func (p *peer) planFiller() {
 	p.filler, p.fillerSum, p.fillUntil = [mostMachines]float64{}, 0, p.w.now+fillerLease
 	for s, pace := range p.member.Paces() {
 		for _, flow := range pace.Flows {
-			to := s.Seats[flow.Seat].Id
-			if p.w.judge.paced(flow); flow.Flush {
-				p.flush(p.w.running(to), s.Step)
-			}
-			if flow.Filler {
-				p.filler[p.w.byID[to].index] += float64(flow.Ceiling)
+			if p.w.judge.paced(flow); flow.Filler {
+				p.filler[p.w.byID[s.Seats[flow.Seat].Id].index] += float64(flow.Ceiling)
 				p.fillerSum += float64(flow.Ceiling)
 			}
 		}
-	}
-	p.sender.Follow(p.clock(), p.id, p.member.Paces())
-	p.wake()
-}
-
-// settle does what the member's last event calls for.
-func (p *peer) settle() {
-	for _, letter := range p.member.Letters() {
-		p.transmit(letter.To, letter.Frame)
-	}
-	if p.settleStation(); p.member.Stirred() || (p.station.HasParcel() && !p.pumping) {
-		p.wake()
-	}
-	if result := p.member.Holding(); result != p.holding {
-		if p.holding = result; result != nil {
-			p.w.say(p.name, "holds a whole result")
-			s := p.member.Schedule()
-			p.w.judge.wasWhole[stepKey{s.GetStage(), s.GetStep()}] = true
-			p.w.strikeAt(holdingResult)
-		}
-		p.ring()
-	}
-	if r := p.holding; r != nil && p.pace.GetKeeper() && r.BeginSync() {
-		p.soon(max(0, p.unsyncedUntil-p.w.now)+p.w.upTo(100*time.Millisecond), func() {
-			r.EndSync(r.File.(*file).keep())
-			p.ring()
-		})
 	}
 }

@@ -35,6 +35,9 @@ var alwaysPlanted = []string{
 	"a forger's sketch goes into the record",
 	"a production step commits to one disk",
 	"a production run exports one machine's state",
+	"a peer keeps to its old plan",
+	"a stale hand-in is taken",
+	"a result is given before the commit",
 }
 
 // An edit replaces a piece of a file, whose path starts from internal/allreduce. It is made in a copy, which the compiler is given instead.
@@ -74,7 +77,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"a peer goes back to an older schedule", []edit{
 		{"member/member.go", "if old != nil && (!allreduce.Newer(", "if old != nil && old.Serial == message.Serial && (!allreduce.Newer("},
-		{"../pb/order.go", "r.Number)) < 0 {", "r.Number)) < -1 {"},
+		{"../peer/core/orders.go", " || !isLatest || ", " || (!isLatest && false) || "},
 	}},
 	{"keepers keep no more than others", []edit{
 		{"member/cache.go", "\t\tif r.OnDisk || r.wasOnDisk {", "\t\tif false {"},
@@ -199,6 +202,53 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/replica/replay.go", "case gap.Diverged():", "case false:"},
 		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false:"},
 	}},
+}
+
+// These are in the peer's core, which a real peer runs as it is.
+var plantedPeerBugs = []plantedBug{
+	{"a result is given before the commit", []edit{
+		{"../peer/core/result.go", "\t\treturn Notify{Event: trainer.EventHolding}\n", `		s := m.Schedule()
+		return c.deliver(&pb.Receipt{Stage: s.Stage, Step: s.Step, Values: s.Values}, c.core.holding, c.core.holding.Reading())
+`},
+	}},
+	{"a sync that has failed counts as a copy", []edit{
+		{"../peer/core/core.go", "result.EndSync(isOnDisk)", "result.EndSync(true)"},
+	}},
+	{"a keeper says that it has synced, and has not", []edit{
+		{"../peer/core/core.go", "c.host.Sync(c.holding)", "c.Synced(c.holding, true, true)"},
+	}},
+	{"a damaged result is given", []edit{
+		{"../peer/core/holdings.go", "\treturn len(damaged) == 0\n", "\treturn true\n"},
+	}},
+	{"a receipt that was missed is never read", []edit{
+		{"../peer/core/result.go", "case m.IsPast(c.Step):", "case false:"},
+	}},
+}
+
+var plantedPeerTrainingBugs = []plantedBug{
+	{"a peer keeps to its old plan", []edit{
+		{"../peer/core/orders.go", "if schedule == nil {", "if schedule == nil || (previous != nil && schedule.Plan > previous.Plan) {"},
+	}},
+	{"a stale hand-in is taken", []edit{
+		{"../peer/core/contribute.go", "isBound = c.held.Bind(now, c.Trainer)", "c.held.NoteTrainer(now, c.Trainer)"},
+		{"../peer/core/contribute.go", " || !c.held.IsStale(at) {", " || !c.held.IsStale(at) || true {"},
+	}},
+	{"a hand-in does not wait for the microbatches", []edit{
+		{"../peer/core/tasks.go", "if c.unanswered == 0 && c.isPiped() {", "if c.unanswered == 0 {"},
+	}},
+}
+
+var plantedPartingBugs = []plantedBug{
+	{"a leaver waits for nobody", []edit{
+		{"../peer/core/leave.go", "case !c.State.IsParting() && !lingers:", "case !lingers:"},
+	}},
+}
+
+func TestPlantedPeerBugs(t *testing.T) {
+	t.Parallel()
+	plantAll(t, plantedPeerBugs, Averaging, "^TestSeeds$")
+	plantAll(t, plantedPeerTrainingBugs, Training, "^TestTrainingSeeds$")
+	plantAll(t, plantedPartingBugs, Archiving, "^TestArchiveSeeds$")
 }
 
 var plantedLongBugs = []plantedBug{

@@ -80,7 +80,7 @@ func (w *world) rests(id uint64, stage uint32, step uint64) bool {
 		return !slices.Contains(w.judge.woken[stepKey{stage, step}], id)
 	}
 	p := w.running(id)
-	return p == nil || p.rest != nil
+	return p == nil || p.core.Rests()
 }
 
 func (w *world) restsAnywhere(id, step uint64) bool {

@@ -202,10 +202,10 @@ func (m *machine) forged(key member.Key, data []byte) []byte {
 }
 
 // measure has a trainer tell the size of a task's input. The cargo is no numbers, so the world keeps count of which is wild.
-func (p *peer) measure(shift *station.Shift, at pass, task station.Task) {
+func (p *peer) measure(at pass, task station.Task) float64 {
 	r := p.w.rogue
 	if r == nil {
-		return
+		return 0
 	}
 	size, sent := 1+0.2*p.w.Float64(), at
 	if sent.stage--; task.Pass == station.Backward {
@@ -215,7 +215,7 @@ func (p *peer) measure(shift *station.Shift, at pass, task station.Task) {
 		size *= 10
 	}
 	r.wildPasses[at] = p.indulges(overflows, at.step)
-	shift.Measured(size)
+	return size
 }
 
 // isExcused reports whether a drop is of the rogue, for a suspension or for the time that it needs to come back from one.

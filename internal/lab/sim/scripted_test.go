@@ -45,7 +45,7 @@ func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
 	firstOf := func(stage int) *machine { return w.byID[w.ledger.placed(stage, w.ledger.openStep(stage))[0]] }
 	var whenAtWork func(then func())
 	whenAtWork = func(then func()) {
-		if t := firstOf(0).peer.trainer; t.busy && t.call != nil && t.call.averaging && t.call.shift != nil && t.call.step == w.ledger.openStep(0) {
+		if t := firstOf(0).peer.trainer; t.busy && t.call != nil && t.call.averaging && t.call.isSeated && t.call.step == w.ledger.openStep(0) {
 			then()
 		} else {
 			w.after(time.Millisecond, func() { whenAtWork(then) })

@@ -100,7 +100,10 @@ func TestAnArchivesOwnMishapPausesNoRun(t *testing.T) {
 
 func TestASlowJoinerBesideALoneMemberGetsIn(t *testing.T) {
 	testkit.KnownBug(t, "a-slow-joiner-trails-a-lone-member", "no 2 rounds in a row have answered every peer")
-	r := Run(8003167, nil, Ties.WithTarget())
+	r := Run(8003167, nil, Ties.WithTarget().Retake(2))
+	for n := uint64(3); r.Violation == nil && n < 100; n++ {
+		r = Run(8003167, nil, Ties.WithTarget().Retake(n))
+	}
 	if r.Violation != nil {
 		t.Error(r.Violation)
 	}

@@ -1,4 +1,4 @@
-// Package sim runs the product's member, conductor, station, shelf, replica and archive in a made-up world, and holds them to
+// Package sim runs the product's peer core and conductor in a made-up world, and holds them to
 // the four promises and the ten invariants of checkpoints.
 //
 // A seed fixes a swarm and a storm of faults. When the storm is over, everybody must be averaging again.
@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -150,6 +151,7 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
+	name, retake := name.cutRetake()
 	name = name.drawTerms(seed)
 	plain, isProduction := strings.CutSuffix(string(name), inProduction)
 	plain, hasGuard := strings.CutSuffix(plain, withGuard)
@@ -195,7 +197,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 			result.Violation = &Violation{noPanic, w.now, fmt.Sprintf("%v\n%s", failure, debug.Stack())}
 		}
 		w.tally.Simulated = w.now
-		result.Seed, result.Story, result.Tally = seed, name, w.tally
+		result.Seed, result.Story, result.Tally = seed, name.Retake(retake), w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
@@ -251,6 +253,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if hasEditions && w.hasState() && w.climate == stormy {
 		w.brewEditions()
 	}
+	w.retake(seed, retake)
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+w.patience() {
 			w.judge.stalled()
@@ -295,6 +298,9 @@ func (w *world) found(seed uint64) {
 	w.offered, w.accepted = map[string]uint64{}, map[uint64]bool{}
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, w.settings.Stages)}, newJudge(w)
 	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
+	if w.rogue == nil { // the vectors are nothing like gradients
+		w.controls = controls.Change{Unguarded: new(true)}.After(nil)
+	}
 }
 
 func (w *world) newStarter(i int) *machine {

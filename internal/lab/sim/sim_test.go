@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -16,10 +17,18 @@ var (
 	seeds     = flag.Int("seeds", 200, "how many seeds TestSeeds runs")
 )
 
+// openSeeds lie in a test's range, and meet an open bug. Each has a marked test of its own, and may fail only with its symptom.
+var openSeeds = map[Story]map[uint64]string{
+	Ties: {44: "the run has ended with step 44, and the last checkpoint of stage 0 is of step 21"},
+}
+
 func runSeeds(t *testing.T, story Story, count int) Summary {
 	t.Helper()
-	summary := RunMany(t.Context(), *firstSeed, count, 1, story)
+	summary := RunMany(t.Context(), *firstSeed, count, 1+len(openSeeds[story]), story)
 	for _, failure := range summary.Failures {
+		if symptom, isOpen := openSeeds[story][failure.Seed]; isOpen && strings.Contains(failure.Violation.String(), symptom) {
+			continue
+		}
 		t.Fatalf("seed %d fails %v\nsee how with: swarmweave lab sim --seed %[1]d %[3]s -v", failure.Seed, failure.Violation, story.Flags())
 	}
 	return summary
@@ -324,9 +333,10 @@ func TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep(t *testing.T) 
 }
 
 func TestAMemberOnARoughLineHasItsResultNearTheFloor(t *testing.T) {
-	if v := Run(5500145, nil, Rough).Violation; v != nil {
-		t.Error(v)
-	}
+	t.Parallel()
+	const symptom = "times its floor"
+	testkit.KnownBug(t, "a-rough-line-gets-its-result-late", symptom)
+	wantNoRetakeToShow(t, symptom, 5500145, Rough, 0)
 }
 
 func TestARoundWithATargetWaitsForNoSenderThatALongQueueHasSlowed(t *testing.T) {
@@ -344,7 +354,6 @@ func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
 	for _, seed := range []uint64{94000073, 94000147} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			testkit.KnownBug(t, "a-rough-line-gets-its-result-late", "times its floor")
 			if v := Run(seed, nil, Rough.WithTarget()).Violation; v != nil {
 				t.Error(v)
 			}

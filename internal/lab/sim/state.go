@@ -10,9 +10,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
+	api "github.com/commonweal/swarmweave/trainer"
 )
 
-// A trainer's way to its stage's state, and its part in checkpoints, as package peer serves them.
+// A trainer's way to its stage's state, its part in checkpoints, and the disk's chores.
 
 const (
 	saveTakes = 300 * time.Millisecond // at most
@@ -24,7 +26,7 @@ const (
 func (t *trainer) word(m model) replica.Trainer {
 	said := replica.Trainer{At: m.at, Start: m.start, Last: t.isLast}
 	if m.at != nil {
-		said.Sketch, t.peer.claimed = t.sketch(m), m
+		said.Sketch = t.sketch(m)
 	}
 	return said
 }
@@ -36,81 +38,71 @@ func (t *trainer) sketch(m model) *pb.Sketch {
 	return m.sketch()
 }
 
-// catchUp follows the replica's legs, and reports whether the trainer is current.
+// catchUp does what the peer replies, and reports whether the trainer is current.
 func (t *trainer) catchUp() bool {
 	p, w := t.peer, t.peer.w
 	if !w.hasState() {
 		return true
 	}
-	if !p.restored || w.now < p.habits.refusedUntil || !t.launch() {
+	if w.now < p.habits.refusedUntil || !t.launch() {
 		return false
 	}
-	if p.archivist == nil {
-		p.member.MeetTrainer()
-	} else if t.model.at != nil {
-		w.judge.shown(p, t.model)
-	}
-	leg, _ := t.replica.Next(p.clock(), t.word(t.model)) // after an error it asks again
-	if p.tend(); slices.ContainsFunc(leg.Then, func(r *member.Result) bool { return !passes(r, r.Reading().Audit()) }) {
-		return false
-	}
-	switch leg.Move {
-	case replica.Wait:
-		return leg.Request != nil && t.ask(leg.Request)
-	case replica.Train:
-		if leg.Save {
-			t.saveSoon(t.model)
-		}
-		return !leg.Save || !t.isLast
-	case replica.Keep:
-		t.saveSoon(t.model)
-		return false
-	case replica.GiveWay:
-		t.launch()
-		return false
-	case replica.Ask:
-		return t.ask(leg.Request)
-	case replica.Initialise:
-		if t.initialise(leg); t.busy {
+	if t.catchingUp == nil {
+		if w.now < t.askAgainAt && (!t.isCurrent || p.archivist != nil || !t.hasWork()) {
 			return false
 		}
-	case replica.Load:
-		if !passes(leg.Result, leg.Result.Reading().Audit()) {
+		t.catchingUp = t.open(core.Request{Op: api.OpCatchUp, Trainer: t.word(t.model)})
+	}
+	if t.model.at != nil {
+		if p.claimed = t.model; p.archivist != nil {
+			w.judge.shown(p, t.model)
+		}
+	}
+	r := t.catchingUp
+	switch action := t.next(r).(type) {
+	case core.Initialise:
+		r.Loaded()
+		t.initialise(action.Leg)
+	case core.Load:
+		if !core.Passes(action.Result, action.Reading.Audit()) {
 			return false
 		}
-		t.model = w.judge.loads(p, t.model, leg.File.Snapshot, leg.File.File.(*file))
-		t.model.start = replica.StartOf(leg.File.Snapshot)
-		t.unchangedSince = nil
-		t.replica.Loaded(leg)
-	case replica.Apply:
-		var data []byte
-		if leg.Result != nil {
-			var damaged []int
-			if data, damaged = w.readBack(leg.Receipt, leg.Result); !passes(leg.Result, damaged) {
-				return false
-			}
+		t.model = w.judge.loads(p, t.model, action.File.Snapshot, action.File.File.(*file))
+		t.model.start, t.unchangedSince = replica.StartOf(action.File.Snapshot), nil
+		r.Loaded()
+	case core.Finish:
+		if action.Receipt == nil {
+			return t.arrive(action)
 		}
 		w.tally.Replays++
-		t.apply(leg.Receipt, data)
+		t.apply(action, r.result)
+	default:
+		return false
 	}
-	t.think(w.upTo(20*time.Millisecond), p.ring)
+	if t.catchingUp, t.askAgainAt = nil, 0; !t.busy {
+		t.think(w.upTo(20*time.Millisecond), func() {})
+	}
 	return false
 }
 
-// passes has any damaged chunks fetched again.
-func passes(result *member.Result, damaged []int) bool {
-	for _, chunk := range damaged {
-		result.Forget(chunk)
+// arrive takes a reply that changes no state, and reports whether the trainer may go on.
+func (t *trainer) arrive(end core.Finish) bool {
+	t.catchingUp, t.askAgainAt = nil, t.peer.w.now+core.RetryAfter
+	t.isCurrent, t.isToldOfEnd = end.Current, codeOf(end) == api.CodeStopped
+	if end.Save {
+		t.saveSoon(t.model)
 	}
-	return len(damaged) == 0
+	if codeOf(end) == api.CodeChanged {
+		t.launch()
+	}
+	return end.Current && (!end.Save || !t.isLast)
 }
 
 // apply is the optimizer's step. The average is nil if the step was aborted.
-func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
-	p, w := t.peer, t.peer.w
+func (t *trainer) apply(reply core.Finish, average []byte) {
+	p, w, receipt, save, mayWait := t.peer, t.peer.w, reply.Receipt, reply.Save, reply.SaveMayWait
 	w.judge.applies(p, t.model, receipt, average)
 	w.judge.checkEdition(p.name, t.edition, receipt)
-	save, mayWait := t.replica.Told(p.clock(), receipt)
 	if t.model = p.stepModel(t.model, receipt.Step, average); receipt.ChangesState() {
 		t.unchangedSince = t.model.at
 	}
@@ -128,7 +120,7 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 
 // saveSoon saves beside the trainer's work, one state after another. A restart loses what is under way.
 func (t *trainer) saveSoon(m model) {
-	p, life, of := t.peer, t.life, t.replica.Saving(m.at.Step)
+	p, life, of := t.peer, t.life, t.held.Saving(m.at.Step)
 	t.savedAt = max(t.savedAt, p.w.now+p.w.upTo(saveTakes), p.unsyncedUntil)
 	p.soon(t.savedAt-p.w.now, func() {
 		if t.life == life {
@@ -141,9 +133,8 @@ func (t *trainer) save(of replica.Computation, m model) {
 	p := t.peer
 	if saved := t.write(m); saved != nil {
 		p.w.judge.saved(p, m, saved.File.(*file))
-		t.replica.AddSaved(of, saved, t.sketch(m))
-		p.tend()
-		p.ring()
+		t.held.AddSaved(of, saved, t.sketch(m))
+		p.core.Announce()
 	}
 }
 
@@ -156,38 +147,38 @@ func (t *trainer) write(m model) *shelf.Item {
 	history := p.w.ledger.receipt(int(m.at.Stage), m.at.Step).GetHistory()
 	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, History: history, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
 	if f.save = (&pb.Save{Snapshot: f.snapshot, Sketch: t.sketch(m)}); !f.keep() {
-		t.shelf.NoteFull(p.clock())
+		t.held.Shelf.NoteFull(p.clock())
 		return nil
 	}
 	p.w.say(p.name, "saves the state of stage %d after step %d, as %.4x", m.at.Stage, m.at.Step, digest[:])
 	p.files = append(p.files, f)
-	return t.shelf.Hold(f.snapshot, f, fingerprint, chunks)
+	return t.held.Shelf.Hold(f.snapshot, f, fingerprint, chunks)
 }
 
-// tend does the chores of a peer's shelves and replicas.
+// tend does the chores of a peer's holdings.
 func (p *peer) tend() {
 	if p.archivist != nil {
 		p.archivist.tend()
-	} else if p.w.hasState() {
-		p.trainer.do(p.trainer.replica.Tick(p.clock()))
+		return
 	}
-	p.settle()
+	p.trainer.giveRecipe()
+	p.trainer.held.Tend(p.clock())
 }
 
 func (t *trainer) do(chores replica.Chores) {
 	p := t.peer
 	for _, item := range chores.Seal {
-		p.sync(func() { t.shelf.Sealed(p.clock(), item, item.File.(*file).keep()) })
+		p.sync(func() { t.held.Shelf.Sealed(p.clock(), item, item.File.(*file).keep()) })
 	}
 	for _, r := range chores.Sync {
-		p.sync(func() { r.EndSync(r.File.(*file).keep()) })
+		housing{p}.Sync(r)
 	}
 	if chores.Read != nil {
 		t.read(chores.Read)
 	}
 	if back := chores.ReadBack; back != nil {
 		p.sync(func() {
-			t.shelf.EndReadBack(back, !slices.ContainsFunc(back.Files, func(r *member.Result) bool { return !r.OnDisk || !passes(r, r.Reading().Audit()) }))
+			t.held.Shelf.EndReadBack(back, !slices.ContainsFunc(back.Files, func(r *member.Result) bool { return !r.OnDisk || failsAudit(r) }))
 		})
 	}
 	if c := chores.Compare; c != nil {
@@ -199,8 +190,7 @@ func (t *trainer) do(chores replica.Chores) {
 func (p *peer) sync(then func()) {
 	p.soon(max(0, p.unsyncedUntil-p.w.now)+p.w.upTo(20*time.Millisecond), func() {
 		then()
-		p.ring()
-		p.trainer.poll()
+		p.core.Announce()
 	})
 }
 
@@ -214,9 +204,8 @@ func (t *trainer) read(read *shelf.Read) {
 		}
 	}
 	p.soon(p.held()+2*p.delay, func() {
-		t.shelf.Learn(p.clock(), read, false, receipts...)
-		p.tend()
-		t.poll()
+		t.held.Shelf.Learn(p.clock(), read, false, receipts...)
+		p.core.Announce()
 	})
 }
 
@@ -225,8 +214,8 @@ func (t *trainer) compare(c *replica.Comparison) {
 	p := t.peer
 	var models []model
 	for _, item := range []*shelf.Item{c.Own, c.Theirs} {
-		if r := item.Result(); r == nil || !passes(r, r.Reading().Audit()) {
-			t.replica.NotCompared(p.clock())
+		if r := item.Result(); r == nil || failsAudit(r) {
+			t.held.NotCompared(p.clock())
 			return
 		}
 		m, _ := undump(item.Snapshot, item.File.(*file).data)
@@ -235,21 +224,18 @@ func (t *trainer) compare(c *replica.Comparison) {
 	own, theirs := models[0], models[1]
 	p.w.say(p.name, "compares its state of step %d with %.4x: they agree: %v", own.at.Step, c.Theirs.Digest, own.agrees(theirs))
 	p.w.judge.compared(p, own, theirs, c.Theirs.Digest)
-	t.replica.Compared(c, own.agrees(theirs), fmt.Sprintf("flaws %d and %d", own.flaw, theirs.flaw))
-	p.ring()
+	t.held.Compared(c, own.agrees(theirs), fmt.Sprintf("flaws %d and %d", own.flaw, theirs.flaw))
+	p.core.Announce()
 }
 
 // restoreState offers a shelf a file of an earlier life.
 func (t *trainer) restoreState(f *file) {
 	fingerprint, chunks := f.inspect()
-	item := t.shelf.Hold(f.snapshot, f, fingerprint, chunks)
-	switch {
-	case f.synced == nil:
-		t.shelf.Resume(item)
-	case f.isDamaged():
-		t.shelf.Drop(item)
-	default:
-		t.shelf.Add(item, f.save)
+	item := t.held.Shelf.Hold(f.snapshot, f, fingerprint, chunks)
+	if f.synced != nil && f.isDamaged() {
+		t.held.Shelf.Drop(item)
+	} else {
+		t.held.Restore(item, f.synced != nil, f.save)
 	}
 }
 

@@ -55,8 +55,10 @@ func TestAStragglerGainsNoTimeByAWrongForecastOrAFailedOwner(t *testing.T) {
 func TestNoStragglerIsWaitedForInAnySeed(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "a-straggler-passes-for-a-repair", "waits for the straggler")
-	if broken := straggle(221); broken != nil {
-		t.Error(broken)
+	for seed := uint64(167); seed < 1000; seed++ { // it shows in about one of 300
+		if broken := straggle(seed); broken != nil {
+			t.Fatalf("seed %d fails %v", seed, broken)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -112,32 +110,6 @@ func (w *world) fall() {
 	w.judge.disturbances = append(w.judge.disturbances, span{w.now, w.now})
 	w.say("FAULT", "%s falls from %v to %v", m.name, was, m.kind)
 	w.connect(m)
-}
-
-// inspect reads a gradient as package peer does. That may take a while, in which its parts begin to leave.
-func (p *peer) inspect(step uint64, data []byte, weight float64, then func(member.Input, error)) {
-	w, inspector := p.w, p.member.Inspector()
-	var alias uint64
-	if w.previews && weight > 0 {
-		alias = max(w.Uint64(), allreduce.NoData+1)
-	}
-	input, err := inspector.Open(bytes.NewReader(data), int64(len(data)), weight, alias)
-	switch {
-	case err != nil || weight == 0:
-		then(input, err)
-	case w.previews && w.chance(0.5) && p.member.Preview(step, input):
-		w.say(p.name, "begins to send %016x for step %d, which it has yet to inspect", input.HandIn, step)
-		p.sender.Start(p.clock(), 0)
-		p.settle()
-		p.soon(w.upTo(400*time.Millisecond), func() {
-			then(inspector.Finish(input))
-			p.member.EndPreview(input)
-			p.settle()
-			p.trainer.poll()
-		})
-	default:
-		then(inspector.Finish(input))
-	}
 }
 
 // codedAverage works out the result that a receipt with a target fixes.

@@ -263,7 +263,7 @@ func (t *term) sendOrder(to *peer, order *pb.Order) {
 	t.w.imprint(order)
 	sent, basis := proto.CloneOf(order), hearsay{t.knownRollbacks, t.ledUntil()}
 	t.w.reduce(sent.Schedule, sent.Receipt)
-	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent, basis) }) })
+	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.hear(sent, provenance{t, basis}) }) })
 }
 
 func (t *term) sendReport(from *peer, report *pb.Report) {

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
-	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer/core"
+	api "github.com/commonweal/swarmweave/trainer"
 )
 
 // habits are the ways in which a machine's trainer misbehaves, each until some time.
@@ -54,35 +53,55 @@ type trainer struct {
 	unchangedSince *pb.Position
 	// isLast says that it has done its last step, and isDone that it has since been told that it is current.
 	isLast, isDone bool
+	isToldOfEnd    bool // that the run has ended while it rested
 
-	shelf   *shelf.Shelf
-	replica *replica.Replica
+	held *core.Holdings
+	// catchingUp is nil unless it waits for such a reply. After one that gave it nothing to do, it asks again at askAgainAt.
+	catchingUp *request
+	askAgainAt time.Duration
+	isCurrent  bool // by the last reply
 }
 
 // restart begins a life with no state.
 func (t *trainer) restart() {
-	if t.ahead.rise(); t.call != nil {
-		t.call.rise()
-	}
-	*t = trainer{peer: t.peer, life: t.life + 1, shelf: t.shelf, replica: t.replica}
+	t.hangUp(t.catchingUp)
+	t.giveUp(t.ahead)
+	t.endCall()
+	*t = trainer{peer: t.peer, life: t.life + 1, held: t.held}
 }
 
-// A call is one wait for one step, as package peer serves it.
+func (t *trainer) endCall() {
+	if c := t.call; c != nil {
+		t.giveUp(c.sitting)
+		t.hangUp(c.request)
+	}
+	t.call = nil
+}
+
+// A call is a trainer's way through one step: its microbatches, its hand-in, and the result.
 type call struct {
 	step      uint64
 	averaging bool // or else it only asks for the result
-	handedIn  bool
-	inspected bool
-	readingAt time.Duration // when the receipt was last asked of the ledger
+	request   *request
+	handedIn  bool // or refused
 	fetching  bool
+	// fetchingSince is when the peer had the receipt, and lacked the result.
+	fetchingSince time.Duration
 
-	model   model // on which its gradient is computed
+	model   model  // on which its gradient is computed
+	stage   uint32 // for which it is
 	edition *pb.Edition
-	beganAt time.Duration
-	cleared bool // to compute on that model
 	idle    bool // it takes no microbatches
+	vector  gradient
 	*sitting
 	hasAskedAhead bool
+}
+
+// A gradient is what a trainer hands in.
+type gradient struct {
+	data      []byte
+	weight    float64
+	absurdity absurdity
 }
 
 // resume asks, after a restart, for the result of the step that the trainer was in.
@@ -100,19 +119,25 @@ func (t *trainer) poll() {
 		return
 	}
 	defer t.workAhead()
-	s := p.member.Schedule()
-	if t.busy || t.isDone || p.w.now < p.habits.hungUntil || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
+	if t.busy || t.isDone || p.w.now < p.habits.hungUntil || (t.call != nil && !t.advance()) {
 		return
 	}
-	if t.call != nil {
-		t.call.rise()
-	}
-	if t.call = nil; t.busy || !t.catchUp() {
+	if t.endCall(); t.busy || !t.catchUp() {
 		return
 	}
-	if t.isDone = t.isLast; s != nil && !t.isDone {
-		t.begin(s.Step)
+	if t.isDone = t.isLast; t.hasWork() && !t.isDone {
+		t.begin(t.nextStep())
 	}
+}
+
+// nextStep is the one that its peer's status names, or 0.
+func (t *trainer) nextStep() uint64 { return t.peer.core.Status(t.peer.clock()).Step }
+
+// hasWork reports whether the trainer has a call to make.
+func (t *trainer) hasWork() bool {
+	p, w := t.peer, t.peer.w
+	step := t.nextStep()
+	return step > 0 && ((t.recall != 0 && t.recall < step) || (w.now >= p.habits.absentUntil && (step <= w.round || w.now < p.habits.eagerUntil)))
 }
 
 // think keeps the trainer busy for a time, and then does something, unless it has been restarted.
@@ -130,25 +155,19 @@ func (t *trainer) think(takes time.Duration, then func()) {
 	})
 }
 
-// begin computes for a moment, and then makes the next call if there is one to make.
+// begin computes for a moment, and then makes the next call.
 func (t *trainer) begin(step uint64) {
 	p, w := t.peer, t.peer.w
-	if p.member.IsPast(step) {
-		step++
-	}
-	switch {
-	case t.recall != 0 && t.recall < step:
+	if t.recall != 0 && t.recall < step {
 		t.call = &call{step: t.recall}
-	case w.now < p.habits.absentUntil || (step > w.round && w.now >= p.habits.eagerUntil):
-		return
-	default:
-		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, edition: t.edition, beganAt: w.now, idle: w.now < p.habits.weightlessUntil}, step
-		t.call.sitting = t.sittingFor(step, t.call.idle)
+	} else {
+		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, edition: t.edition, idle: w.now < p.habits.weightlessUntil}, step
+		t.call.stage, t.call.sitting = p.member.Schedule().Stage, t.sittingFor(step, t.call.idle)
 	}
 	t.recall = 0
 	thinking := 10*time.Millisecond + w.upTo(150*time.Millisecond)
 	if t.call.averaging {
-		if thinking += p.habits.slowness; w.lags(int(p.member.Schedule().Stage)) {
+		if thinking += p.habits.slowness; w.lags(int(t.call.stage)) {
 			thinking += w.lag.by
 		}
 	}
@@ -157,182 +176,188 @@ func (t *trainer) begin(step uint64) {
 
 // advance reports whether the call is over.
 func (t *trainer) advance() bool {
-	p, c := t.peer, t.call
-	if c.model.at != nil && !t.replica.MayCompute(c.step) {
-		return true
+	c := t.call
+	isPiped := c.averaging && t.peer.w.isPipelined()
+	if isPiped {
+		t.askAhead(c)
 	}
-	if c.averaging && !c.handedIn {
-		if cleared, void := t.clear(c); !cleared {
-			return void
+	if isPiped && !c.over {
+		if isVoid := t.serve(c.sitting); isVoid || t.busy || !c.over {
+			return isVoid
 		}
-		if p.w.isPipelined() {
-			if over, void := t.pipe(); !over {
-				return void
-			}
+	}
+	if c.request == nil && c.averaging && !c.handedIn {
+		c.vector = t.gradientFor(c)
+		c.request = t.open(t.handIn(c, c.vector))
+	} else if c.request == nil {
+		c.request = t.open(core.Request{Op: api.OpResult, Step: c.step, Trainer: t.word(c.model)})
+	}
+	for {
+		switch action := t.next(c.request).(type) {
+		case core.Inspect:
+			c.handedIn = true
+			t.offer(c, c.request, action.Inspector, c.vector)
+		case core.Finish:
+			return t.heed(c, action)
+		default:
+			return t.despairs(c)
 		}
-		if t.isHeld(c) {
-			return false
-		}
-		c.handedIn = true
-		t.handIn(c)
-	}
-	if c.averaging && !c.inspected {
-		return false
-	}
-	if c.model.at != nil && t.replica.IsStale(c.model.at) {
-		p.w.say(p.name, "has computed step %d for a stage that it has left", c.step)
-		return true
-	}
-	outcome := p.member.Outcome(c.step)
-	if outcome == nil {
-		t.readMissed(c.step)
-		return false
-	}
-	receipt := outcome.Receipt
-	if c.model.at != nil && !t.replica.IsOf(receipt.Edition) {
-		return true
-	}
-	p.w.judge.told(p, c.step, receipt)
-	counted := slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == p.id })
-	if receipt.Aborted != "" || (!counted && c.averaging) {
-		p.w.say(p.name, "learns that step %d has no average with its data", c.step)
-		if receipt.Aborted == "" && p.w.chance(0.5) {
-			t.recall = c.step
-		}
-		return true
-	}
-	return t.collect(outcome)
-}
-
-func (t *trainer) readMissed(step uint64) {
-	if p, c := t.peer, t.call; p.member.IsPast(step) && p.w.now-c.readingAt >= reportBusy {
-		c.readingAt = p.w.now
-		p.readReceipt(step)
 	}
 }
 
-// collect takes the result once it is here and sound. The trainer gives up only if no copy is left to fetch.
-func (t *trainer) collect(outcome *member.Outcome) bool {
-	p, c := t.peer, t.call
-	if result := outcome.Result(); result != nil {
-		if data, damaged := p.w.readBack(outcome.Receipt, result); passes(result, damaged) {
-			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
-			if c.model.at != nil {
-				t.apply(outcome.Receipt, data)
-			}
-			return true
-		}
+// despairs reports whether the trainer gives up on a result. It does only if no copy is left to fetch.
+func (t *trainer) despairs(c *call) bool {
+	p, outcome := t.peer, t.peer.member.Outcome(c.step)
+	if outcome == nil || c.request.isBlocked || t.busy {
+		return false
 	}
 	if !c.fetching {
-		c.fetching = true
+		c.fetching, c.fetchingSince = true, p.w.now
 		p.w.say(p.name, "fetches the result of step %d", c.step)
 	}
-	_, stalled := p.member.Fetch(p.clock(), c.step)
-	p.settle()
-	if stalled > 2*time.Second && !p.w.judge.isWithinReach(outcome.Receipt) {
-		p.w.say(p.name, "gives up on the result of step %d, of which faults have left it no copy", c.step)
-		return true
+	if p.w.now-c.fetchingSince <= 2*time.Second || p.w.judge.isWithinReach(outcome.Receipt) {
+		return false
 	}
-	return false
+	p.w.say(p.name, "gives up on the result of step %d, of which faults have left it no copy", c.step)
+	return true
 }
 
-// readBack returns a result as float32 values, which are good if no chunk is damaged.
-func (w *world) readBack(receipt *pb.Receipt, result *member.Result) (data []byte, damaged []int) {
-	layout := allreduce.LayoutOf(receipt, w.chunkValues)
-	if layout.IsPlain() {
-		return result.File.(*file).data, result.Reading().Audit()
+// heed takes a reply, and reports whether the call is over.
+func (t *trainer) heed(c *call, end core.Finish) bool {
+	p, w := t.peer, t.peer.w
+	if end.Receipt != nil {
+		if w.judge.told(p, c.step, end.Receipt); c.averaging && !c.handedIn {
+			t.noteReturn(c.step)
+		}
 	}
-	if ready := result.TakeDecoding(receipt); ready != nil && ready.IsSound() {
-		return ready.File.(*file).data, nil
+	switch code := codeOf(end); {
+	case code == "":
+		w.judge.delivered(p, end.Receipt, c.request.result, c.fetching)
+		if c.model.at != nil {
+			t.apply(end, c.request.result)
+		}
+	case code == api.CodeAborted, code == api.CodeDropped:
+		w.say(p.name, "learns that step %d has no average with its data", c.step)
+		if code == api.CodeDropped && w.chance(0.5) {
+			t.recall = c.step
+		}
+	case code == api.CodeBadInput, code == api.CodeUnavailable, c.fetching && end.Receipt != nil:
+		w.say(p.name, "is told in step %d, and asks again: %v", c.step, end.Err)
+		c.request, c.fetching = nil, false
+		t.think(time.Millisecond, func() {})
+		return false
+	default:
+		w.say(p.name, "gives step %d up: %v", c.step, end.Err)
 	}
-	plain := make(memory, layout.Plain().Bytes())
-	damaged, _ = result.Reading().Decode(layout, allreduce.ResultCoder(receipt), plain) // memory cannot fail
-	return plain, damaged
+	return true
 }
 
-type memory []byte
-
-func (m memory) WriteAt(b []byte, offset int64) (int, error) { return copy(m[offset:], b), nil }
-
-// handIn gives the member a fresh gradient.
-func (t *trainer) handIn(c *call) {
-	p, w, step := t.peer, t.peer.w, c.step
-	if t.isHeld(c) {
-		return // a second one
-	}
-	stage := p.member.Schedule().Stage
+// gradientFor makes a fresh one.
+func (t *trainer) gradientFor(c *call) gradient {
+	p, w, stage := t.peer, t.peer.w, c.stage
 	if c.model.at != nil {
 		stage = c.model.at.Stage
+	} else if w.isPipelined() {
+		stage = p.member.Schedule().Stage
 	}
-	data, weight := w.gradient(stage), cmp.Or(p.weight, pick(w.dice, 1, 32, 0.1+w.Float64(), 4096))
+	g := gradient{data: w.gradient(stage), weight: cmp.Or(p.weight, pick(w.dice, 1, 32, 0.1+w.Float64(), 4096))}
 	if w.isPipelined() {
-		if weight = float64(c.tally.Finished); w.settings.Pipeline.Ring && len(c.finished) > 0 && c.finished[0].stage%int(w.settings.Stages) == 0 {
-			weight = (weight + float64(c.losses)) / 2
+		if g.weight = float64(c.tally.Finished); w.settings.Pipeline.Ring && len(c.finished) > 0 && c.finished[0].stage%int(w.settings.Stages) == 0 {
+			g.weight = (g.weight + float64(c.losses)) / 2
 		}
 	} else if w.now < p.habits.weightlessUntil {
-		weight = 0
+		g.weight = 0
 	}
 	if w.rogue != nil {
-		weight = p.plausible(data, stage, step, weight)
+		g.weight = p.plausible(g.data, stage, c.step, g.weight)
 	}
-	var absurd absurdity
 	if w.now < p.habits.absurdUntil {
-		weight, absurd = p.habits.absurdity.spoil(w, data, weight)
+		g.weight, g.absurdity = p.habits.absurdity.spoil(w, g.data, g.weight)
 	}
 	if w.now < p.habits.badUntil {
-		binary.LittleEndian.PutUint32(data[4*w.IntN(len(data)/4):], math.Float32bits(float32(math.NaN())))
+		binary.LittleEndian.PutUint32(g.data[4*w.IntN(len(g.data)/4):], math.Float32bits(float32(math.NaN())))
 	}
-	if w.now > w.calmAt && step > w.judge.lastStormyRound {
+	return g
+}
+
+// handIn is the request to average a gradient. One without a state names its stage, unless its tasks do.
+func (t *trainer) handIn(c *call, g gradient) core.Request {
+	r := core.Request{Op: api.OpAverage, Step: c.step, Trainer: t.word(c.model), Weight: g.weight}
+	switch w := t.peer.w; {
+	case c.model.at != nil:
+		if t.peer.claimed = c.model; w.rogue != nil {
+			r.Loss = new(w.rogue.loss())
+		}
+	case !w.isPipelined():
+		r.Stage = &c.stage
+	}
+	return r
+}
+
+// noteReturn takes a step for which the trainer hands in.
+func (t *trainer) noteReturn(step uint64) {
+	if w := t.peer.w; w.now > w.calmAt && step > w.judge.lastStormyRound {
 		t.backIn = cmp.Or(t.backIn, max(step, w.round))
-		if t.onTimeIn == 0 && !w.judge.ranOutOnStormyClock(p, step) {
+		if t.onTimeIn == 0 && !w.judge.ranOutOnStormyClock(t.peer, step) {
 			t.onTimeIn = max(step, w.round)
 		}
 	}
-	p.member.MeetTrainer()
-	begun := p.clock()
-	p.inspect(step, data, weight, func(input member.Input, err error) {
-		if t.edition != c.edition { // package peer drops the input of a trainer that has hung up meanwhile
+}
+
+// offer has a gradient inspected, and gives it to the core.
+func (t *trainer) offer(c *call, r *request, inspector member.Inspector, g gradient) {
+	p, w, life, countsFrom := t.peer, t.peer.w, t.life, t.peer.w.now
+	t.noteReturn(c.step)
+	t.inspect(r, inspector, g.data, func(input member.Input, err error) {
+		if t.life != life {
+			t.hangUp(r)
 			return
 		}
-		if !w.hasTarget { // as in package peer, only a target counts the inspection's time
-			begun = p.clock()
+		if !w.hasTarget { // only a target counts the inspection's time
+			countsFrom = w.now
 		}
-		t.offer(begun, c, data, absurd, input, err)
+		if c.model.at != nil {
+			p.claimed = c.model
+			w.judge.shown(p, c.model)
+		}
+		if err != nil {
+			w.say(p.name, "is refused for step %d: %v", c.step, err)
+		}
+		if isTaken := r.Offer(p.clock(), input, err); isTaken {
+			t.noteHandIn(c, input.Contribution, g, countsFrom)
+		}
+		if w.now < p.habits.scribblingUntil {
+			p.soon(w.upTo(200*time.Millisecond), func() { g.data[w.IntN(len(g.data))] ^= 1 })
+		}
+		if w.now < p.habits.twiceUntil && w.chance(0.7) {
+			p.soon(w.upTo(500*time.Millisecond), func() { t.handInAgain(c, life) })
+		}
 	})
 }
 
-// offer gives the member a gradient that has been inspected, or tells it why that failed.
-func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, input member.Input, err error) {
-	p, w, step := t.peer, t.peer.w, c.step
-	if c.inspected = true; c.model.at != nil {
-		if input.Sketch, input.Trains = t.sketch(c.model), w.rogue != nil; input.Trains {
-			input.Loss = new(w.rogue.loss())
-		}
-		w.judge.shown(p, c.model)
+func (t *trainer) noteHandIn(c *call, named allreduce.Contribution, g gradient, countsFrom time.Duration) {
+	p, w := t.peer, t.peer.w
+	w.say(p.name, "hands in %016x for step %d, with weight %g", named.HandIn, c.step, named.Weight)
+	if t.doubted != 0 && t.doubted == t.model.number && c.model.at != nil {
+		w.judge.violate(nobodyWins, "%s hands in for step %d on a state that is in doubt", p.name, c.step)
 	}
-	bound := c.model.at == nil || t.replica.Bind(p.clock(), t.word(c.model))
-	switch {
-	case err != nil && bound:
-		w.say(p.name, "is refused for step %d: %v", step, err)
-		p.member.Refuse(p.clock(), step, err)
-	case bound && p.member.HandIn(at, step, input):
-		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, input.Weight)
-		if t.doubted != 0 && t.doubted == t.model.number && c.model.at != nil {
-			w.judge.violate(nobodyWins, "%s hands in for step %d on a state that is in doubt", p.name, step)
-		}
-		p.sender.Start(p.clock(), 0)
-		w.judge.handedIn(p, step, input.Contribution, data)
-		w.judge.offered(p, step, input.Contribution, absurd, w.now-p.clock().Sub(at))
-		w.judge.madeBy(p, c, input.Contribution)
-		w.strikeAt(handingIn)
+	w.judge.handedIn(p, c.step, named, g.data)
+	w.judge.offered(p, c.step, named, g.absurdity, countsFrom)
+	w.judge.madeBy(p, c, named)
+	w.strikeAt(handingIn)
+}
+
+// handInAgain offers another gradient for a call's step, and waits for no reply.
+func (t *trainer) handInAgain(c *call, life int) {
+	if t.life != life {
+		return
 	}
-	p.settle()
-	p.ring()
-	if w.now < p.habits.scribblingUntil {
-		p.soon(w.upTo(200*time.Millisecond), func() { data[w.IntN(len(data))] ^= 1 })
-	}
-	if w.now < p.habits.twiceUntil && w.chance(0.7) {
-		p.soon(w.upTo(500*time.Millisecond), func() { t.handIn(c) })
+	g := t.gradientFor(c)
+	r := t.open(t.handIn(c, g))
+	if action, isWanted := r.Advance(t.peer.clock()).(core.Inspect); isWanted {
+		t.offer(c, r, action.Inspector, g)
+	} else {
+		t.hangUp(r)
 	}
 }
 
@@ -352,20 +377,4 @@ func (w *world) gradient(stage uint32) []byte {
 		data = binary.LittleEndian.AppendUint32(data, bits&signAndFraction|(bits&exponents+110<<23))
 	}
 	return data
-}
-
-// readReceipt asks a coordinator for the receipt of a step that the peer missed.
-func (p *peer) readReceipt(step uint64) {
-	w, stage := p.w, int(p.member.Schedule().Stage)
-	if receipt := w.ledger.receipt(w.ledger.stageOf(p.id, step, stage), step); receipt != nil && p.reachesLedger() {
-		p.soon(p.held()+2*p.delay, func() {
-			p.decide(receipt)
-			p.trainer.poll()
-		})
-	}
-}
-
-func (p *peer) reachesLedger() bool {
-	w := p.w
-	return !w.isCut(p.index, coordinators) && !w.isCut(coordinators, p.index) && w.now >= w.ledger.downUntil
 }

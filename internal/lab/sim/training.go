@@ -193,7 +193,6 @@ func restartTrainer(_ *world, m *machine, _ time.Duration) {
 					script.restart()
 				}
 			}
-			p.settle()
 		})
 	}
 }

@@ -2,10 +2,7 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
-
-	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // Disks is the archive's story, but reads fail for a time, the archive may start late and restarts, and in half the runs
@@ -91,23 +88,10 @@ func (p *peer) restoreFile(f *file) {
 	}
 }
 
-// watchDisk and admitUnread do as in package peer.
+// watchDisk reads the chunks again that results have lost.
 func (p *peer) watchDisk() {
 	for _, again := range p.member.Rereadings() {
 		again.Run()
 		again.End()
-	}
-}
-
-func (p *peer) hasUnread() bool {
-	return p.member.HasSpoilt() || slices.ContainsFunc(p.files, func(f *file) bool { return f.doubted && !f.removed })
-}
-
-func (p *peer) admitUnread(report *pb.Report) {
-	unread := p.hasUnread()
-	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
-		if standing != nil {
-			standing.Unread = unread
-		}
 	}
 }
