@@ -56,7 +56,7 @@ func (m *machine) hide() { m.ignore(nil, netlink.NewRulePortRange(7400, 7400)) }
 func (m *machine) at(port int) string { return fmt.Sprint(m.ip, ":", port) }
 
 func newSwarmOn(m *machine, address string, flags ...string) *swarm {
-	s := newRun(m.t, address)
+	s := newRun(m.t, address, "--trial")
 	s.coordinator = s.start(m.start, append([]string{"coordinator", "--dir=run"}, flags...)...)
 	return s
 }
