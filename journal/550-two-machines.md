@@ -26,7 +26,7 @@ A stage with one disk does not begin its round, so that its data is not skipped.
 2. Without microbatches, a plan begins sooner in a waiting stage, as it does in one that lags.
 3. Otherwise the waiting step aborts, once the coming plan would end the wait. That takes 5 s of waiting, or a deadline and 30 s at least if over 20 steps are at stake.
 
-The last two also end a trial's wait for an archive that is down, which six newcomers could not. The planner gives a production stage its second peer before it makes any other safer.
+The last two also end a trial's wait for an archive that is down, which six newcomers could not. On real processes, a pipeline with overlap that had stood still for good lost two steps and 20 s. The planner gives a production stage its second peer before it makes any other safer.
 
 On real processes with PyTorch, a lone member beside an archive that only stores stopped before step 412. A newcomer had it going in 10.5 s, with no abort, and the export was right to 7e-7. The archive's script ended it too.
 
@@ -45,6 +45,17 @@ Its judge counts the machines that really have a result or have computed a state
 - The first version skipped at once. A new leader that had yet to hear a member gave up 19 steps of a lagging stage.
 - A pipeline that is held has not begun its step, so dead trainers were never found off work, and their stage got nobody.
 - A stage with no working peer at all waited too, where its steps should abort until it is given others. It now waits only with exactly one.
+
+The same 1,400 fresh seeds of `states`, `custody`, `disks`, `lies` and `states --heavy --editions`:
+
+| | Failed |
+| --- | --- |
+| `009f696a` | 4 |
+| This build, as trials | The same 4 |
+| This build, in production | 9, of which 3 are among those |
+
+None is a lost step or a wrong state, and none rests on one machine. Of the six more, two wait past the deadline for a member that has died, and one aborts with nobody present, as seeds of `009f696a` do. In one, a lone member's checkpoint was written, unsettled, just after a dispute with the archive.
+Two were the judge's, which is mended: it took peers without the state for sound disks, and demanded the archive's file though a forger was its checker.
 
 ## Three disks, and the check that was loosened
 

@@ -107,7 +107,11 @@ func (j *judge) noteStall(stage uint32, lasts time.Duration) {
 	if clock := j.clocks[key]; clock != nil && clock.epoch == w.ledger.epoch && w.now-clock.startedAt > 2*lasts && j.isQuiet(w.now-clock.startedAt) {
 		j.violate(deadlines, "stage %d begins to wait for the archive %v into its round", stage, w.now-clock.startedAt)
 	}
-	staying := slices.DeleteFunc(w.crew(stage), func(p *peer) bool { return p.leaving })
+	lacksState := func(p *peer) bool {
+		at := p.trainer.model.at
+		return at == nil || at.Stage != stage || at.Step+1 < key.step
+	}
+	staying := slices.DeleteFunc(w.crew(stage), func(p *peer) bool { return p.leaving || w.isProduction() && lacksState(p) })
 	if len(staying) >= copiesOnDisk && j.isQuiet(w.hardEnd()) && w.now > warmUp && len(w.ledger.receipt(int(stage), key.step-1).GetMembers()) >= copiesOnDisk {
 		j.violate(deadlines, "stage %d waits for the archive, though it has three sound disks", stage)
 	}

@@ -304,7 +304,7 @@ func (j *judge) checkPreference(step uint64, f *pb.Checkpoint_File) {
 	if !w.archiveComputes() || f.Basis == pb.Checkpoint_BASIS_ARCHIVE || f.Basis == pb.Checkpoint_BASIS_ACCEPTED || !j.isQuiet(3*w.deadline()) {
 		return
 	}
-	if w.isProduction() && f.ComputedBy[0].Id == w.archive.id { // no member is left to second it
+	if w.isProduction() && (f.ComputedBy[0].Id == w.archive.id || w.forger != nil) { // no member is left to second it, or a forger will not
 		return
 	}
 	saves := j.computationsOf(w.archive.id, f.Stage, step)
