@@ -48,6 +48,7 @@ type chaos struct {
 	// hasMasks is whether any trainer draws them, and faults how many of a thousand events are one.
 	hasMasks bool
 	faults   int
+	pace     time.Duration // between two events
 
 	peers   []*peer // all that there have been
 	leaders [2]*leader
@@ -58,6 +59,7 @@ type chaos struct {
 	uploaded  []upload
 	decided   uint64
 	commits   int
+	now       time.Time
 }
 
 type upload struct {
@@ -71,7 +73,7 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 	shape := step.Shape{Stages: 1 + c.IntN(3), Microbatches: 1 + c.IntN(6)}
 	shape.Ring = shape.Stages > 1 && c.IntN(3) == 0
 	c.shape, c.config = shape, step.Config{Depth: 1 + c.IntN(3), Patience: time.Hour}
-	c.hasMasks, c.faults = c.IntN(2) == 0, 1+c.IntN(40)
+	c.hasMasks, c.faults, c.pace = c.IntN(2) == 0, 1+c.IntN(40), time.Duration(c.IntN(3))*100*time.Millisecond
 	for stage := range shape.Stages {
 		for range 1 + c.IntN(3) {
 			c.start(step.Worker{Peer: uint64(len(c.peers))}, stage)
@@ -100,6 +102,7 @@ func (c *chaos) deliver(i int) {
 
 // stir makes one thing happen.
 func (c *chaos) stir() {
+	c.now = c.now.Add(c.pace)
 	p, l := c.peers[c.IntN(len(c.peers))], c.leaders[c.IntN(8)/7]
 	switch draw := c.IntN(100); {
 	case c.IntN(1000) < c.faults:
@@ -119,7 +122,7 @@ func (c *chaos) stir() {
 
 func (c *chaos) strike(p *peer, l *leader) {
 	open := l.Open()
-	switch draw := c.IntN(14); {
+	switch draw := c.IntN(16); {
 	case draw == 0 && !p.isDead:
 		p.restart()
 	case draw == 1:
@@ -150,6 +153,10 @@ func (c *chaos) strike(p *peer, l *leader) {
 	case draw == 12:
 		p.Window = 1 + c.IntN(4)
 	case draw == 13:
+		p.mishap.IsInputBad = true
+	case draw == 14:
+		p.Shun(c.peers[c.IntN(len(c.peers))].id.Peer)
+	case draw == 15:
 		clear(l.unlisted)
 		clear(l.rates)
 	}
@@ -236,7 +243,7 @@ func (l *leader) read() {
 
 // tick reads the ledger only afterwards, so it may decide on a table that is out of date.
 func (l *leader) tick(ordersAll bool) {
-	l.Tick(time.Time{}, l)
+	l.Tick(l.c.now, l)
 	if proposal := l.Proposal(); proposal != nil {
 		l.c.post(func() { l.c.store(*proposal) })
 	}
@@ -366,7 +373,10 @@ type pass struct {
 	cell int
 }
 
-type graph struct{ input, factor uint64 }
+type graph struct {
+	input, factor uint64
+	counts        bool
+}
 
 type sum struct {
 	key      step.Key
@@ -479,7 +489,7 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 	if task.Kind != worker.Contribute {
 		delete(p.graphs, at)
 	}
-	if p.mishap.IsRefused || (p.mishap.IsLeftOut && task.Kind != worker.Contribute) {
+	if p.mishap.IsRefused || ((p.mishap.IsLeftOut || p.mishap.IsInputBad) && task.Kind != worker.Contribute) {
 		result, p.mishap = p.mishap, result
 		return result
 	}
@@ -492,13 +502,14 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 	if hasGraph != (task.Kind == worker.Backward) {
 		p.c.failf("%v has a graph too many or too few for %+v", p.id, task)
 	}
-	value := sample(task.Key, task.Microbatch)
+	value, isRepeatable := sample(task.Key, task.Microbatch), false
 	if task.Data != nil {
 		value = binary.LittleEndian.Uint64(task.Data)
 	}
 	if task.Kind != worker.Backward {
-		g = graph{input: value, factor: weightAt(task.Key, task.Position)}
-		if p.hasMasks {
+		g = graph{input: value, factor: weightAt(task.Key, task.Position), counts: task.Counts}
+		isRepeatable = !p.hasMasks || p.c.IntN(2) == 0
+		if !isRepeatable {
 			g.factor *= p.c.Uint64() | 1
 		}
 		value *= g.factor
@@ -507,10 +518,12 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 	case task.Kind == worker.Forward:
 		p.graphs[at] = g
 		result = pack(value, value)
-		result.IsRepeatable = !p.hasMasks
+		result.IsRepeatable = isRepeatable
 		return result
 	case task.Kind == worker.Backward && binary.LittleEndian.Uint64(task.Data[8:]) != g.input*g.factor:
 		p.c.failf("%v has the gradient of another forward pass for %+v", p.id, task)
+	case task.Counts != g.counts:
+		p.c.failf("only one of the passes of %+v counts", task)
 	case task.Counts:
 		p.count(task, value*g.factor*g.input)
 	}
