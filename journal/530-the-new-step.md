@@ -18,8 +18,9 @@ Today's census is that snapshot for one death, and a second death during it caus
 **The way taken: the leader deals every cell of every stage, in the entry that opens the step.** Each worker gets one run of microbatches, as long as its rate calls for.
 The table is then a function of the ledger alone. There is nothing to list, so a fence and its repair are one write, and a new leader asks nobody.
 
-It has a price: no hop adapts by itself to a worker that is slower than was thought. Two rules take that place, and 532 measures them.
-A deal gives less to whoever lags in the open steps. And a worker that slows down in mid-step is told to shed cells.
+It has a price: no hop adapts by itself to a worker that is slower than was thought. Three rules take that place, and 532 measures them.
+A deal gives less to whoever lags in the open steps. A worker whose rate falls in mid-step is told to shed cells.
+And a seat that keeps the oldest step waiting, with work queued while another of its stage is done, is timed: what it shows limits its rate, by 15% less with each step.
 Rates that are wrong by up to 30% for good cost 7% of the tokens. Whether routing by hops would have lost less was not measured.
 
 The design's other departures:
@@ -36,7 +37,7 @@ The design's other departures:
 - A **worker** is one incarnation of a peer. A **seat** is its place in one step, with one open sum.
 - A **position** is a stage, or a ring's loss. A **cell** is a position and a microbatch.
 - One seat **holds** a cell: it exchanges that cell's parcels. One seat **owes** it: only that one may count it. They differ when the one that has counted it is gone or leaving.
-- A **contribution** has a worker, a serial, a seat, a set of cells and a weight.
+- A **contribution** is named by its worker, seat and serial, and has a set of cells and a weight.
 - A **key** is a step, its plan, its base, and the number of the entry that opened it.
 
 ## The ledger
@@ -72,14 +73,17 @@ At each tick the leader fences every seat that has one of these faults, and gran
 | Fault | Known from |
 | --- | --- |
 | Absence: death, restart, silence | The conductor's roster lacks the worker |
-| Failure: a trainer that froze or ended | Its peer reports it |
+| Failure: a trainer that froze or ended | Its peer reports it, or it has kept the step waiting for 8 s with no progress |
 | Undelivered | The round has dropped a contribution |
-| Refusal: NaN, the guard, or a microbatch left out too late | The report, or the round |
+| Refusal: NaN, the guard, a microbatch left out too late, or a parcel that two have rejected | The reports, or the round |
 | Contradiction | Its account has cells that it does not owe, or one twice |
 
 It takes as few repairers as can do the cells within a second. One that has contributed already makes another contribution.
 If a spared contribution is lost after all, the seat is fenced again, and the cells' present holders owe them.
 A worker that was fenced for one of the first three gets a new seat, with an empty sum, if its stage has nobody else.
+
+A worker that gets a **bad parcel** has added nothing yet, so it only yields the cell and names the sender. If the next holder rejects that seat's parcel too, the sender is fenced.
+A worker that **cannot reach** a neighbour yields the cells that wait for it. A stage whose trainers all **pause** is waited for.
 
 A **goodbye** needs no fence. The worker yields what it has not counted, contributes the rest, and serves its kept parcels until its order is empty.
 If a neighbour asks it for a parcel that it no longer has, it yields that cell too. It still owes it, and the new holder's passes do not count.
@@ -93,10 +97,11 @@ A request is answered from a kept parcel, or else by those passes, which ask the
 - A keeper is lost too, or had no room: its cell's holder asks the next, and so on to the nearest kept parcel or the data.
 - Nobody keeps anything: the requests spread into a whole trip. A pass counts only where the cell is owed and uncounted.
 
-**Dropout.** Each activation has a **trace**. A deterministic pass hands its input's trace on, and any other draws a new one. A gradient carries the trace of the activation that it was made for, and is used for no other.
+**Dropout.** Each activation has a **trace**. A pass that says it has drawn nothing hands its input's trace on, and any other gets a new one. A gradient carries the trace of the activation that it was made for, and is used for no other.
 So a repairer with other masks cannot use the kept gradient, and its request makes the later stages run again. A worker that is asked for the gradient of another input drops its pass, and begins with that input.
 
 Parcels are sent only when asked for, so none comes before the order that explains it. A request may, and is held until then. After a loss, the asker asks again.
+A window bounds the passes that nobody upstream has asked for: the first stage's, and repairs of finished cells. Passes on request never wait for it, so it cannot deadlock.
 All stages take microbatches in one order, that of the golden ratio's multiples. Every run is then fed evenly, and no stage needs to be told the order.
 
 A trainer that can contribute only **once**, as today's scripts, waits until all cells of all stages are counted. After that it yields whatever it is asked to compute.
@@ -106,14 +111,14 @@ A trainer that can contribute only **once**, as today's scripts, waits until all
 The oldest step commits when every cell that is owed is in a contribution, every stage's round has a result over exactly those contributions, and `Receipt.Check` passes.
 That check knows nothing of the table. It wants each cell once, the same microbatches missing everywhere, at most half of them, and equal weights.
 
-A microbatch is missing if a trainer has left it out, as today's `"lost": true` does, or if the conductor has shortened the step and the first stage has not begun it.
+A microbatch is missing if two tries have left it out, as today's `"lost": true` does, or if the conductor has shortened the step and the first stage has not begun it.
 Either way its cell is yielded. The leader then advises all its other holders to shed it, and skips it once every cell's debtor has yielded. If some stage has counted it, or half are missing, it is dealt again, and a trainer that left it out has a refusal.
 
 A first version skipped on the first stage's word alone, if the cell had never had another holder. That is safe too, but does nothing for a bad sample in a later stage, or in a cell that has been repaired.
 
 | Abort | When |
 | --- | --- |
-| No worker | A stage has nobody who could take a cell, and some stage is known to lack that microbatch |
+| No worker | A stage has nobody who could take a cell, now or after a pause, and some stage is known to lack that microbatch |
 | Refused twice | Two workers have refused one cell. The second is not fenced, and nobody should be blamed |
 | Round failed | A round has reached its hard end |
 | Mismatch | The receipt's check fails. With honest counting, only the weights can do that |
@@ -121,7 +126,7 @@ A first version skipped on the first stage's word alone, if the cell had never h
 | Tainted, cancelled | The conductor says so |
 | Voided | An earlier step has aborted. It opens again under a new key |
 
-Only the oldest step is aborted. A later one that is beyond repair waits its turn, by when a worker may have come. The one timer in the leader's core can only abort, and the worker's core has none.
+Only the oldest step is aborted. A later one that is beyond repair waits its turn, by when a worker may have come. The leader's timers can only lower a rate, fence or abort, and the worker's core has none.
 
 **The rival**, `Config.Forgo`, is off. With it, a fence names the cells that the dead had counted as forgone, up to a share of the stage, and nobody owes them. Its unfinished cells are still repaired.
 
@@ -136,6 +141,7 @@ It assumes that the ledger is one log, that workers follow the protocol until th
 3. **Each cell is in it once.** At most once by 1 and 2. At least once, as every cell is owed, skipped or forgone, and every debt is covered. `Check` tests both again.
 4. **A skipped microbatch is in no sum.** Each of its cells was yielded uncounted by its debtor, as in 1.
 5. **A counted backward pass belongs to its forward pass.** It takes only a gradient with its own output's trace, and the neighbour made that from an input with that trace. Equal traces mean the same drawn pass, followed by deterministic ones only.
+   Both of its passes were told that they count, as a pass is dropped if the seat comes to owe its cell.
    With deterministic stages a microbatch therefore has one lineage, that of one process. With dropout, two stages may count two trips of it, each whole in itself, as today's repeats do.
 6. **No plans or bases mix.** Every message, task, graph and sum names its key, and an entry's number is never used twice.
 
@@ -143,7 +149,9 @@ With overlap, replicas compute at their own guesses, so "deterministic" is true 
 
 ## What it does not handle
 
-- **A worker that lies, or that is present and swallows microbatches.** The core fences only impossible accounts. The conductor must take such a worker off the roster, or the step is overdue.
-- **A cut between two workers that both reach the leader.** Likewise: `Worker.Awaited` has the evidence.
+- **A worker that swallows microbatches, and says that nothing is queued.** Every holder of those microbatches then looks alike, and the step is overdue. The conductor must find it, as today's `debts` do from its senders' word.
+- **A wrong weight** aborts the step and names nobody. Today's `WhoMisweighed` must stay for that.
+- **A stage that is left with only a very slow worker** trickles on, as `Patience` counts only time without progress. The conductor can shorten or cancel the step.
+- **Memory for graphs** is bounded only by all the windows upstream. A worker with a large share of a small stage held up to 287, so a trainer must be able to recompute, as `Stage` does.
 - **A neighbour that asks again and again** can make a worker compute without end. It can harm only cells that the two share.
 - **Repair on suspicion**, without a fence. It would be a second debtor for a cell, which the table does not allow.

@@ -14,7 +14,7 @@ A plan, made by reading the code. None of it is built. [530](530-the-new-step.md
 These stay:
 
 - From `station`, the transport: chunks, the uplink, relays, seals, access rates, and the timing of the trainer.
-- From `dealer`, the order of a stage's line (`lineUp`), a relay for each pair that cannot dial, and `cuts.go`. The first is the roster's order, the second annotates an order's links, and the third takes a worker off the roster.
+- From `dealer`, the order of a stage's line (`lineUp`), a relay for each pair that cannot dial, and `debts.go`. The first is the roster's order, the second annotates an order's links, and the third takes a swallower off the roster.
 - From `crew`, the sketches. A worker whose sketch is not cleared is given `Next(state)` with too low a state. A stray that has passed parcels on is `Doom(Tainted)`.
 - From `barrier`, the receipts' history, joined norms and rollbacks. They become a function from an outcome to the stages' receipts.
 
@@ -35,13 +35,14 @@ The decoder must cut every set to its stage's width.
 | `Parcel` | The activation and gradient frames | Their headers take `Key.Entry`, both seats, the cell and the trace, in place of tickets |
 | `Entry` | `Passage` in the round's record | Below |
 
-The shell drops a parcel from its uplink when its route is no longer in the order. It calls `Retry` on every new connection, and for an awaited peer that has been silent for some seconds.
+The shell drops parcels from its uplink that are no longer `IsWanted`, and adds those that wait for its own link, either way, to `Account.Queued`.
+It calls `Retry` on every new connection and for an awaited peer that has been silent for some seconds, and `Shun` for one to which it has no way.
 
 ## The ledger
 
 Entry *n* is one key. Its transaction wants that key absent and *n* - 1 present, beside today's condition on the epoch. `store.Insist` is the loop that a proposal needs.
 An entry that ends a step writes the stages' receipts in the same transaction, so peers, archives and exports read what they read today.
-It also stores the pair from `Queue.Oldest`, and deletes the entries before that. A stale pair is good, as the simulator shows. A restore begins with no open step, and a number above any that a worker has seen.
+It also stores the pair from `Queue.Oldest`, and deletes the entries before that. A stale pair is good, as the simulator shows. A restore begins with no open step, and cannot know the numbers that workers have seen. So a peer makes a new `Worker`, with a new incarnation, whenever the run's history changes.
 
 Nothing of an open step outlives an upgrade, so stored runs need no migration: `New(config, lastStep, 1)`.
 
@@ -53,14 +54,14 @@ A round's seat is a peer today. It must become a contribution, and a peer's othe
   Both are today's `Admit` and `drop`, and begin a new attempt. A removal reopens a closed membership, as a finding does. Nobody is `Expected` any more: the step knows who owes what, so `NoHandIn` and hand-ins of weight 0 go.
 - **Its clock** starts when `Members` first says that they are all. A later contribution must not start it again, and has its own due time within the hard end. If that is too short for a late repair, the step aborts as `RoundFailed`. Promise 3 should say so.
 - **What it reports** is `step.Round`: `Delivered` for those at that state or beyond, drops, the guard's refusals, and `Averaged` where `Decide` would commit. `warrant`'s other conditions go between those two.
-- **`member`** holds several inputs for a step. The serial goes into `Tag.Member` and into the rotation in `allreduce/coding.go`. Owners keep parts across attempts, as now. They send means only when the schedule says that the members are all.
+- **`member`** holds several inputs for a step. The seat and the serial go into `Tag.Member` and into the rotation in `allreduce/coding.go`. Owners keep parts across attempts, as now. They send means only when the schedule says that the members are all.
 - **Two rounds may be open.** The simulator lets a later step upload while an earlier is repaired. One open round works too, at a cost that was not measured.
-- **`Receipt.Member`** gets the incarnation, the serial and the cells, and an ID may appear twice. Whatever counts members as machines must count IDs: disks, voters, the guard's records, the checkers and the audit. Old receipts read as serial 0.
+- **`Receipt.Member`** gets the incarnation, the seat, the serial and the cells, and an ID may appear twice. Whatever counts members as machines must count IDs: disks, voters, the guard's records, the checkers and the audit. Old receipts read as serial 0.
 - **Noise**: a repair may have as much as the contribution that it replaces.
 
 ## The local API
 
-A script that says nothing new is a worker with `Once`, without `Deterministic`, and keeps working. Its peer still keeps parcels, which saves the stages before a death from computing again.
+A script that says nothing new is a worker with `Once`, none of whose passes is repeatable, and keeps working. Its peer still keeps parcels, which saves the stages before a death from computing again.
 `Loss` is its `forward` and `backward` in the last stage. `Counts` false is `repeat`. `Forget` is `forget`. `Contribute` is the tally, and its answer the `average`. `"lost": true` is `IsLeftOut`.
 One that does not send `"repeats": true` cannot run a pass that does not count, so its peer answers such a task by `Fail`.
 
@@ -70,15 +71,16 @@ New, for a script that sends `"contributes": true` in its `pipeline` request:
 | --- | --- |
 | `contribute`, with a serial | Hand the sum in, begin a new one, and keep the weights. It is answered as `average` is asked |
 | `discard` | The step is over for this sum. Free its graphs, and its weights unless another seat follows |
-| `"deterministic": true` in the request | The stage draws nothing at random. `Stage` can tell by whether a pass has moved a generator |
-| `"refused": true` in an answer | A number was not finite |
+| `"repeatable": true` in an answer | The pass has drawn nothing at random. `Stage` can tell by whether it has moved a generator |
+| `"refused": true` | A number was not finite, and the sum may be spoilt |
+| `"bad_input": true` | The parcel was not finite, or over `most_size`. Nothing was added |
 
 The result comes by `catch_up`, since a worker need not have contributed. The peer calls `Fail` when a task is overdue or the connection ends.
 
 ## The conductor's part
 
-`World.Roster` is the one place for policy. It lists who is present, and for a while after a takeover everybody. It leaves out whoever is cut off from its neighbours, or holds cells and gets nowhere.
-Rate 0 stands for today's excused, idled, away and declines. It must come quickly for a trainer that is late, as its run of microbatches waits until then.
+`World.Roster` is the one place for policy. It lists who is present, and for a while after a takeover everybody. One that it has yet to hear has the plan's rate.
+`IsExcused` stands for today's excused, idled and declines, and rate 0 for away. That must come quickly for a trainer that is late, as its run of microbatches waits until then.
 `World.Plan` says no while the run is paused, or a base is too old for an edition's first step. Blame goes by the fences of steps that commit.
 
 ## Five people, by files
