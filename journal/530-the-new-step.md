@@ -73,7 +73,7 @@ At each tick the leader fences every seat that has one of these faults, and gran
 | Fault | Known from |
 | --- | --- |
 | Absence: death, restart, silence | The conductor's roster lacks the worker |
-| Failure: a trainer that froze or ended | Its peer reports it, or it has kept the step waiting for 8 s with no progress |
+| Failure: a trainer that froze or ended | Its peer reports it, or it has kept the step waiting with no progress for 8 s, and for as long as three of its microbatches should take |
 | Undelivered | The round has dropped a contribution |
 | Refusal: NaN, the guard, a microbatch left out too late, or a parcel that two have rejected | The reports, or the round |
 | Contradiction | Its account has cells that it does not owe, or one twice |
@@ -82,7 +82,8 @@ It takes as few repairers as can do the cells within a second. One that has cont
 If a spared contribution is lost after all, the seat is fenced again, and the cells' present holders owe them.
 A worker that was fenced for one of the first three gets a new seat, with an empty sum, if its stage has nobody else.
 
-A worker that gets a **bad parcel** has added nothing yet, so it only yields the cell and names the sender. If the next holder rejects that seat's parcel too, the sender is fenced.
+A worker that gets a **bad parcel** has added nothing yet, so it only yields the cell and names the sender. If a later holder rejects that seat's parcel too, the sender is fenced.
+That second witness must have counted other cells, or be the stage's last resort. So must the second to leave a microbatch out. Else two broken machines would pass for one bad sample.
 A worker that **cannot reach** a neighbour yields the cells that wait for it. A stage whose trainers all **pause** is waited for.
 
 A **goodbye** needs no fence. The worker yields what it has not counted, contributes the rest, and serves its kept parcels until its order is empty.
@@ -126,7 +127,7 @@ A first version skipped on the first stage's word alone, if the cell had never h
 | Tainted, cancelled | The conductor says so |
 | Voided | An earlier step has aborted. It opens again under a new key |
 
-Only the oldest step is aborted. A later one that is beyond repair waits its turn, by when a worker may have come. The leader's timers can only lower a rate, fence or abort, and the worker's core has none.
+Only the oldest step is aborted. A later one that is beyond repair waits its turn, by when a worker may have come. If the conductor dooms a later one, that is stored at once, as the next leader may lack the evidence. The leader's timers can only lower a rate, fence or abort, and the worker's core has none.
 
 **The rival**, `Config.Forgo`, is off. With it, a fence names the cells that the dead had counted as forgone, up to a share of the stage, and nobody owes them. Its unfinished cells are still repaired.
 

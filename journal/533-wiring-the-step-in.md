@@ -19,8 +19,8 @@ These stay:
 - From `barrier`, the receipts' history, joined norms and rollbacks. They become a function from an outcome to the stages' receipts.
 
 **The count of branches will not reach 1,800 by this alone.** With `if`, loops, cases, `&&` and `||`, `009f696a` has 2,221 in the conductor and 366 in the dealer.
-`internal/step` has about 210, and about 75 of the dealer's stay. The conductor's files on the step have about 200. That ends near 2,300, and the rest of the conductor is about rounds.
-A stage's `station` has 465, of which the worker's 145 replace about half.
+`internal/step` has about 240, and about 50 of the dealer's stay. The conductor's files on the step have about 200, which go. That ends near 2,300, and the rest of the conductor is about rounds.
+A stage's `station` has 465, of which the worker's 155 replace about half.
 
 ## Messages
 
@@ -35,7 +35,7 @@ The decoder must cut every set to its stage's width.
 | `Parcel` | The activation and gradient frames | Their headers take `Key.Entry`, both seats, the cell and the trace, in place of tickets |
 | `Entry` | `Passage` in the round's record | Below |
 
-The shell drops parcels from its uplink that are no longer `IsWanted`, and adds those that wait for its own link, either way, to `Account.Queued`.
+The shell drops parcels from its uplink that are no longer `IsWanted`, lets a parcel take the place of one that it `Repeats`, and adds those that wait for its own link, either way, to `Account.Queued`.
 It calls `Retry` on every new connection and for an awaited peer that has been silent for some seconds, and `Shun` for one to which it has no way.
 
 ## The ledger
@@ -55,6 +55,8 @@ A round's seat is a peer today. It must become a contribution, and a peer's othe
 - **Its clock** starts when `Members` first says that they are all. A later contribution must not start it again, and has its own due time within the hard end. If that is too short for a late repair, the step aborts as `RoundFailed`. Promise 3 should say so.
 - **What it reports** is `step.Round`: `Delivered` for those at that state or beyond, drops, the guard's refusals, and `Averaged` where `Decide` would commit. `warrant`'s other conditions go between those two.
 - **`member`** holds several inputs for a step. The seat and the serial go into `Tag.Member` and into the rotation in `allreduce/coding.go`. Owners keep parts across attempts, as now. They send means only when the schedule says that the members are all.
+- **After a takeover** the round knows only what its record and the owners say, where the simulator's remembers everything. It must report each spared contribution as `Delivered` or `Dropped`, though its sender is gone.
+  A refusal that was not stored as a fence must be found again.
 - **Two rounds may be open.** The simulator lets a later step upload while an earlier is repaired. One open round works too, at a cost that was not measured.
 - **`Receipt.Member`** gets the incarnation, the seat, the serial and the cells, and an ID may appear twice. Whatever counts members as machines must count IDs: disks, voters, the guard's records, the checkers and the audit. Old receipts read as serial 0.
 - **Noise**: a repair may have as much as the contribution that it replaces.
@@ -95,5 +97,6 @@ The messages land first, in the first quarter of an hour. Until the switch, each
 | 4. Trainer | `python/swarmweave/torch/{stage,basis,desk,passes}.py`, `client.py`, the differential test | A kill in each phase gives one process's weights |
 | 5. Judges | `lab/sim`, `lab/check`, `scripts/audit`, `observe` and `status`, the protocol and the promises | The storms count no microbatch twice |
 
-1 and 3 switch together, with every trainer as `Once`. That needs nothing from 2, and already ends the aborts of early deaths and goodbyes. 2 and 4 then end those of late deaths.
+1 and 3 can switch first, with every trainer as `Once`, which needs nothing from 2. **That is a step on the way, and no gain at 640.** Simulated at 1% a minute, it aborts 12 of 23 steps, as some death is always late.
+With 2 and 4 it aborts none, even with whole trips. So all four belong in one sitting.
 Plain stages, without microbatches, stay as they are.

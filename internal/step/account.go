@@ -11,8 +11,10 @@ type account struct {
 	counted, contributed Set
 	contributions        []Contribution
 	yielded, leftOut     Set
-	refused              Set
-	queued               int
+	// failed has the yields that it left out or rejected.
+	failed  Set
+	refused Set
+	queued  int
 
 	isHeard, isClosed, hasFailed, contradicts bool
 }
@@ -31,6 +33,7 @@ func (s *seat) hear(a Account) {
 	if a.Granted == s.granted {
 		s.yielded.AddAll(a.Yielded)
 		s.leftOut.AddAll(a.LeftOut.Intersect(a.Yielded))
+		s.failed.AddAll(s.leftOut)
 	}
 }
 
@@ -58,6 +61,10 @@ func (s *seat) left() int { return s.owes.CountWithout(s.counted) }
 // offered has the cells that the seat has yielded, and still holds.
 func (s *seat) offered() Set { return s.yielded.Intersect(s.holds) }
 
+// isCredible reports whether a seat's failure with a cell says more about the cell than about the seat: it has counted others.
+// If it was given the cell again after it had failed, the stage has nobody better.
+func (s *seat) isCredible(cell int) bool { return !isEmpty(s.counted) || s.failedBefore.Has(cell) }
+
 // A complaint is about the parcel that a seat has sent for one of its cells.
 type complaint struct{ seat, cell int }
 
@@ -70,6 +77,7 @@ type witness struct {
 // hearRejections takes a second witness against a parcel as its sender's own refusal. After the first, another worker tries.
 func (s *Step) hearRejections(seat *seat, rejected Share) {
 	for cell := range rejected.Cells.Intersect(seat.offered()).All() {
+		seat.failed.Add(cell)
 		position, microbatch := s.Place(seat.stage, cell)
 		for _, beside := range []int{position - 1, position + 1} {
 			sender := s.holder(beside, microbatch)
@@ -80,7 +88,7 @@ func (s *Step) hearRejections(seat *seat, rejected Share) {
 			about, by := complaint{sender.Number, own}, witness{seat.Number, seat.granted}
 			if first, isKnown := s.complaints[about]; !isKnown {
 				s.complaints[about] = by
-			} else if first != by {
+			} else if first != by && seat.isCredible(cell) {
 				sender.refused.Add(own)
 			}
 		}

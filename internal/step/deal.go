@@ -59,9 +59,9 @@ func level(takers []taker, earlier []*Step, cells int) {
 }
 
 // takers lists the workers of a stage that could take cells, once these fences are stored. Those that are giving cells up,
-// or were fenced, take some only if nobody else can.
+// or were fenced, take some only if nobody else can. Last come those whose trainers have failed with a cell.
 func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
-	var sound, doubtful []taker
+	var sound, doubtful, failing []taker
 	for _, candidate := range candidates {
 		if !candidate.works() {
 			continue
@@ -80,16 +80,20 @@ func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 		case fault != 0:
 			doubtful = append(doubtful, taker{Candidate: candidate})
 		case seat.isClosed:
+		case !isEmpty(seat.failed) || !isEmpty(seat.failedBefore):
+			failing = append(failing, taker{candidate, seat.Number, seat.left()})
 		case overlap(seat.yielded, seat.holds):
 			doubtful = append(doubtful, taker{candidate, seat.Number, seat.left()})
 		default:
 			sound = append(sound, taker{candidate, seat.Number, seat.left()})
 		}
 	}
-	if len(sound) == 0 {
-		return doubtful
+	for _, takers := range [...][]taker{sound, doubtful} {
+		if len(takers) > 0 {
+			return takers
+		}
 	}
-	return sound
+	return failing
 }
 
 // quickest returns as few takers as can do so many cells in good time, beginning with the one that would end first by itself.

@@ -27,6 +27,8 @@ type Record struct {
 	// A record with one of these has nothing else.
 	Commit *Receipt
 	Abort  *Abort
+	// Doom is the abort that a later step will have once it is the oldest.
+	Doom *Abort
 }
 
 // A Seating gives a worker a seat.

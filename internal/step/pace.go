@@ -12,6 +12,8 @@ const (
 	timedFor = 2 * time.Second
 	// One that gets no further in so much of it is fenced, as even its sum may be stuck in its trainer.
 	stalledAfter = 8 * time.Second
+	// Both are at least as long as this many of its microbatches should take.
+	leastMicrobatches, longestS = 3, 3600
 	// What a worker has shown limits its rate, by this much less with each step.
 	forgiveness = 1.15
 )
@@ -63,6 +65,12 @@ func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 	}
 	for stage, row := range s.stages {
 		isAwaited := slices.ContainsFunc(s.takers(roster[stage], nil), isDone)
+		least := map[Worker]time.Duration{}
+		for _, candidate := range roster[stage] {
+			if isAwaited && candidate.works() {
+				least[candidate.Worker] = time.Duration(min(leastMicrobatches/candidate.Rate, longestS) * float64(time.Second))
+			}
+		}
 		for _, number := range row.seats {
 			seat := s.seat(number)
 			p, counted := &seat.pace, seat.owes.CountWithout()-seat.left()
@@ -75,8 +83,8 @@ func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 			if isAwaited && seat.queued > 0 {
 				p.timed, p.still = p.timed+passed, p.still+passed
 			}
-			p.isStalled = isAwaited && p.still > stalledAfter
-			if p.timed >= timedFor && seat.left() > 0 {
+			p.isStalled = isAwaited && p.still > max(stalledAfter, least[seat.Worker])
+			if isAwaited && p.timed >= max(timedFor, least[seat.Worker]) && seat.left() > 0 {
 				// Half a cell stands for none, which is timed on until there is one.
 				shown[seat.Worker] = max(0.5, float64(counted-p.counted)) / p.timed.Seconds()
 				if counted > p.counted {

@@ -119,6 +119,8 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 		case s == nil: // a new leader reads past the last records of steps that are decided
 		case r.Commit != nil || r.Abort != nil:
 			ended = q.end(s, r)
+		case r.Doom != nil:
+			s.doom, s.isDoomStored = r.Doom, true
 		default:
 			s.apply(entry.Number, r)
 		}
@@ -164,12 +166,13 @@ func (q *Queue) Tick(now time.Time, world World) {
 	}
 	entry, decided, open := Entry{Number: q.version + 1}, q.decided, len(q.open)
 	for i, s := range q.open {
-		roster, rounds := q.limits.apply(world.Roster(s.key)), s.hearRounds(world)
+		believed, rounds := world.Roster(s.key), s.hearRounds(world)
 		s.review()
 		if i == 0 {
 			s.age(passed)
-			s.watch(passed, roster, q.limits)
+			s.watch(passed, believed, q.limits)
 		}
+		roster := q.limits.apply(believed)
 		s.advise(roster, i == 0)
 		r, abort := s.repair(roster, rounds, q.config.Forgo)
 		if i == 0 {
@@ -183,6 +186,8 @@ func (q *Queue) Tick(now time.Time, world World) {
 			s.beginCommitting()
 			decided, open = decided+1, open-1
 			entry.Records = append(entry.Records, r)
+		case s.doom != nil && !s.isDoomStored:
+			entry.Records = append(entry.Records, Record{Key: s.key, Doom: s.doom})
 		case abort == nil && r.changes(): // a later step that is beyond repair waits for its turn to abort
 			entry.Records = append(entry.Records, r)
 		}

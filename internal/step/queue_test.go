@@ -147,10 +147,15 @@ func TestASerialThatIsUsedAgainDoesNotPassForAnOldResult(t *testing.T) {
 	}
 }
 
-func TestADoomedStepAbortsWhenItsTurnComes(t *testing.T) {
+func TestADoomedStepAbortsWhenItsTurnComesUnderAnyLeader(t *testing.T) {
 	b := newBench(t, 2)
 	b.tick()
 	b.Open()[1].Doom(Abort{Cause: Tainted})
+	b.tick()
+	b.Queue = New(b.config, 0, 1)
+	for _, entry := range b.ledger {
+		b.Stored(entry)
+	}
 	b.finish(1, 1, 1, 1)
 	b.tick()
 	b.tick()

@@ -7,8 +7,13 @@ package step
 func (s *Step) mayLose() int { return s.Microbatches/2 - s.skipped.CountWithout() }
 
 // leftOutTwice returns a seat's cells that are. The first time may be the fault of one machine, such as its memory.
-func (s *Step) leftOutTwice(seat *seat) Set {
-	return seat.leftOut.Intersect(seat.holds).Intersect(s.stages[seat.stage].retried)
+func (s *Step) leftOutTwice(seat *seat) (twice Set) {
+	for cell := range seat.leftOut.All() {
+		if seat.holds.Has(cell) && s.stages[seat.stage].retried.Has(cell) && seat.isCredible(cell) {
+			twice.Add(cell)
+		}
+	}
+	return twice
 }
 
 // unwanted returns the microbatches that are being given up.

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,9 +44,9 @@ type Step struct {
 	receipt *Receipt
 	abort   *Abort
 
-	// What the conductor has asked for. The next leader must ask again.
-	doom        *Abort
-	isShortened bool
+	// What the conductor has asked for. The next leader must ask again, unless it is stored.
+	doom                      *Abort
+	isDoomStored, isShortened bool
 
 	complaints map[complaint]witness
 
@@ -63,7 +64,7 @@ func (s *Step) Phase() Phase { return s.phase }
 func (s *Step) Outcome() (*Receipt, *Abort) { return s.receipt, s.abort }
 
 // Doom has the step aborted, unless its receipt is on its way already.
-func (s *Step) Doom(abort Abort) { s.doom = &abort }
+func (s *Step) Doom(abort Abort) { s.doom = cmp.Or(s.doom, &abort) }
 
 // Shorten has all stages do without the microbatches that nobody has begun, up to half of the batch.
 func (s *Step) Shorten() { s.isShortened = true }

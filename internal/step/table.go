@@ -40,7 +40,9 @@ type seat struct {
 	advice Advice
 	// shedAt is its rate when it was last found to be behind, or 0.
 	shedAt float64
-	pace   pace
+	// failedBefore has the cells that it has left out or rejected, and that have been granted anew.
+	failedBefore Set
+	pace         pace
 }
 
 func (s *seat) isFenced() bool { return s.fault != 0 }
@@ -126,7 +128,7 @@ func (t *table) grant(entry uint64, s *seat, cells Set) {
 	for cell := range cells.All() {
 		t.seatAt(s.stage, cell, s.Number)
 	}
-	s.granted, s.yielded, s.leftOut, s.advice = entry, nil, nil, Advice{}
+	s.granted, s.yielded, s.leftOut, s.failed, s.advice = entry, nil, nil, nil, Advice{}
 }
 
 // charge has holders owe the cells that nobody does.
@@ -145,6 +147,9 @@ func (t *table) seatAt(stage, cell, number int) {
 	if old := t.seat(int(row.holders[cell])); old != nil {
 		if old.leftOut.Has(cell) {
 			row.retried.Add(cell)
+		}
+		if old.failed.Has(cell) {
+			old.failedBefore.Add(cell)
 		}
 		old.holds.Remove(cell)
 		old.hasNews = true

@@ -13,6 +13,9 @@ const (
 	electionS            = 1.5
 )
 
+// A step may be overdue only if faults undo its work as fast as it is done: it has had so many fences, and a trainer has counted lately.
+const thrashingFences, thrashingS = 50, 20
+
 // A leader is the shell that the conductor would be.
 type leader struct {
 	*world
@@ -120,6 +123,7 @@ func (l *leader) judgeProposal(entry step.Entry) {
 		case t == nil: // an entry that this leader has yet to read has ended the step
 		case r.Commit != nil:
 			judgeFinding(r, func(stage int) step.Round { return t.rounds[stage].Round })
+		case r.Abort != nil && r.Abort.Cause == step.Overdue && t.fences >= thrashingFences && l.now-t.countedAt < thrashingS:
 		case r.Abort != nil && (r.Abort.Cause != step.Cancelled || !t.isDoomed):
 			able := make([]bool, l.Stages)
 			for _, n := range l.slots {

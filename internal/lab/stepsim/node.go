@@ -144,6 +144,9 @@ func (n *node) isCutFrom(peer uint64) bool { return peer == n.cutFrom && n.w.now
 func (n *node) report() {
 	w, report := n.w, n.core.Report()
 	for i := range report.Steps {
+		if n.downFreeAt > w.now+sliceS {
+			report.Steps[i].Queued++
+		}
 		for _, t := range n.uplink {
 			if t.parcel != nil && t.parcel.Key == report.Steps[i].Key {
 				report.Steps[i].Queued++
@@ -202,6 +205,9 @@ func (n *node) begin(task worker.Task) {
 		tookS = share * n.ComputeS * n.slowness
 		if t := n.w.tries[task.Key]; t != nil {
 			t.passes += share
+			if task.Counts && task.Kind != worker.Forward {
+				t.countedAt = n.w.now
+			}
 		}
 	}
 	n.running++
@@ -220,7 +226,7 @@ func (n *node) finish(task worker.Task) {
 	var result worker.Result
 	switch isPass := task.Kind != worker.Contribute; {
 	case !slices.Contains(n.desks, desk{task.Key, task.Seat}): // its graph may be discarded by now
-	case n.mishap.IsRefused || (isPass && (n.mishap.IsLeftOut || n.mishap.Data != nil)):
+	case n.mishap.IsRefused || (isPass && (n.mishap.IsLeftOut || n.mishap.IsInputBad || n.mishap.Data != nil)):
 		result = n.trainer.runBadly(task, n.mishap)
 		n.noteRefusal(task.Key)
 		if t := n.w.tries[task.Key]; t != nil && result.IsLeftOut {
@@ -263,6 +269,10 @@ func (n *node) post() {
 		to, bits := w.byID[parcel.To.Worker], forthBits*w.ActivationValues
 		if parcel.IsGradient {
 			bits = backBits * w.ActivationValues
+		}
+		if i := slices.IndexFunc(n.uplink, func(t transfer) bool { return t.parcel != nil && parcel.Repeats(*t.parcel) }); i >= 0 {
+			*n.uplink[i].parcel = parcel
+			continue
 		}
 		n.transmit(parcel.Step, bits, &parcel, func() {
 			w.send(n.oneWayS(to), func() {

@@ -58,6 +58,8 @@ func describe(r step.Record) string {
 	switch {
 	case r.Commit != nil:
 		return fmt.Sprintf("step %d commits", r.Step)
+	case r.Doom != nil:
+		return fmt.Sprintf("step %d is doomed", r.Step)
 	case r.Abort != nil:
 		return fmt.Sprintf("step %d aborts: %s", r.Step, r.Abort.Detail)
 	}

@@ -43,14 +43,15 @@ func TestOneBadVolunteerCostsLittleMoreThanItsShare(t *testing.T) {
 		script func(w *world)
 		most   float64 // times the calm step. Without the volunteer it would be 1.33.
 	}{
-		"a trainer 4 times slower":   {func(w *world) { w.slots[5].slowness = 4 }, 1.6},
-		"a trainer 100 times slower": {func(w *world) { w.slots[5].slowness = 100 }, 2},
-		"an uplink 4 times slower":   {func(w *world) { w.slots[5].jam = 4 }, 1.6},
-		"an uplink 10 times slower":  {func(w *world) { w.slots[5].jam = 10 }, 2},
-		"out of memory":              {always(worker.Result{IsLeftOut: true}), 2},
-		"sends only NaNs":            {always(worker.Result{Data: poison}), 2},
-		"cut off from a neighbour":   {func(w *world) { w.slots[5].cutFrom, w.slots[5].cutUntil = 1, math.Inf(1) }, 2},
-		"a break with an open sum":   {func(w *world) { w.after(33, func() { w.slots[5].breakFrom, w.slots[5].breakUntil = w.now, 1e4 }) }, 1.6},
+		"a trainer 4 times slower":             {func(w *world) { w.slots[5].slowness = 4 }, 1.6},
+		"a trainer 100 times slower":           {func(w *world) { w.slots[5].slowness = 100 }, 2},
+		"an uplink 4 times slower":             {func(w *world) { w.slots[5].jam = 4 }, 1.6},
+		"an uplink 10 times slower":            {func(w *world) { w.slots[5].jam = 10 }, 2},
+		"a slow uplink, asked again and again": {func(w *world) { w.slots[5].jam, w.RetryS = 10, 0.2 }, 2},
+		"out of memory":                        {always(worker.Result{IsLeftOut: true}), 2},
+		"sends only NaNs":                      {always(worker.Result{Data: poison}), 2},
+		"cut off from a neighbour":             {func(w *world) { w.slots[5].cutFrom, w.slots[5].cutUntil = 1, math.Inf(1) }, 2},
+		"a break with an open sum":             {func(w *world) { w.after(33, func() { w.slots[5].breakFrom, w.slots[5].breakUntil = w.now, 1e4 }) }, 1.6},
 	} {
 		for depth, calm := range calms {
 			tally := playScript(t, evenCrew(depth), c.script)

@@ -74,9 +74,10 @@ type world struct {
 
 // A try is what the world knows of an open step.
 type try struct {
-	rounds   []round
-	passes   float64
-	refusals int
+	rounds            []round
+	passes, countedAt float64
+	fences            int
+	refusals          int
 	// leftOut counts, by microbatch, the times that a trainer has.
 	leftOut               map[int]int
 	isDoomed, isShortened bool
@@ -169,6 +170,9 @@ func (w *world) store(entry step.Entry) (isStored bool) {
 	for _, r := range entry.Records {
 		w.say("entry %d: %s", entry.Number, describe(r))
 		w.tally.Fences += len(r.Fences)
+		if t := w.tries[r.Key]; t != nil {
+			t.fences += len(r.Fences)
+		}
 		w.tally.Yields += len(r.Yields)
 		w.tally.EntryBytes += recordBytes(r)
 		switch {

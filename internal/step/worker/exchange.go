@@ -52,6 +52,12 @@ type Parcel struct {
 	source int // the sender's cell
 }
 
+// Repeats reports whether a parcel can stand for an earlier one that has yet to leave. The peer must then send only one of them,
+// or a neighbour's retries would make a full uplink fuller.
+func (p Parcel) Repeats(earlier Parcel) bool {
+	return p.Route == earlier.Route && p.Cell == earlier.Cell && p.IsGradient == earlier.IsGradient
+}
+
 // Outbox returns, once, the messages that are to be sent.
 func (w *Worker) Outbox() ([]Request, []Parcel) {
 	requests, parcels := w.requests, w.parcels
@@ -112,7 +118,7 @@ func (w *Worker) Receive(p Parcel) (isTaken bool) {
 }
 
 // Retry asks a peer again for all that it has yet to send. Call it when a connection to that peer is made anew, and when
-// the peer is awaited and has sent nothing for a while. It costs at most the parcels that are on their way.
+// the peer is awaited and has sent nothing for a while. It costs at most the parcels that have left and not arrived.
 func (w *Worker) Retry(peer uint64) {
 	w.eachAwaiting(peer, func(_ *sheet, c *cell) { c.hasAsked = false })
 }
