@@ -74,6 +74,8 @@ A slow ruin can outlast the volunteers' two checkpoints, so a rewind may need an
 With three microbatches a peer, one peer of a stage has them all in most steps, and no angle can be measured. Which peer that is differs from run to run, so those rows are no fair race.
 A flipped sign that takes every microbatch is named by nothing, and only the jump of the loss shows in `status`.
 
+Five of the 16 honest runs were repeated on real processes. None was paused, and no gradient was left out. In three of the pipelines, one step aborted early on, and in at least one an honest gradient had been left out.
+
 ## The loss in `status`
 
 Its trend ran on across editions, so other data passed for a jump, and the fall from there for a plateau. Each edition now has a trend of its own, and a plateau is sought only since the last jump. A rise with an edition is a remark.
