@@ -255,6 +255,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A run's terms](540-a-runs-terms.md)
 - [The archive is a witness, and what no witness can do](541-the-archive-is-a-witness.md)
 - [Sign the bytes that are sent, and forge no heartbeat](542-bytes-that-are-signed.md)
+- [What five releases have stored goes on](543-five-releases-go-on.md)
 - [No step and no export rests on one machine](550-two-machines.md)
 - [Three things that no rule can end](551-what-no-rule-can-end.md)
 - [The best checkpoints stay](552-the-best-checkpoints-stay.md)
