@@ -15,7 +15,8 @@ type Rules struct {
 // A story is what the ledger says of one step. The judge takes only the fences and the outcome from it. What is in a sum,
 // it has from the trainers.
 type story struct {
-	key step.Key
+	key   step.Key
+	seats []step.Seating
 	// spared has each fenced seat, with the serials that still count.
 	spared  map[int][]uint64
 	receipt *step.Receipt
@@ -28,6 +29,7 @@ func storyOf(ledger []step.Entry, key step.Key) story {
 			if r.Key != key {
 				continue
 			}
+			s.seats = append(s.seats, r.Seats...)
 			for _, fence := range r.Fences {
 				s.noteFence(fence)
 			}
@@ -172,6 +174,19 @@ func judgeAbort(r step.Record, able []bool, refusals int) {
 	case r.Abort.Cause == step.RefusedTwice && refusals >= 2:
 	default:
 		violate("step %d aborts though repair could help: %s", r.Step, r.Abort.Detail)
+	}
+}
+
+// judgeAbsences checks that whoever a proposal fences as absent is off the roster.
+func judgeAbsences(ledger []step.Entry, r step.Record, isListed func(step.Worker) bool) {
+	if len(r.Fences) == 0 {
+		return
+	}
+	seats := storyOf(ledger, r.Key).seats
+	for _, fence := range r.Fences {
+		if fence.Fault == step.Absence && isListed(seats[fence.Seat-1].Worker) {
+			violate("seat %d of step %d is there, and is fenced as absent", fence.Seat, r.Step)
+		}
 	}
 }
 

@@ -13,8 +13,8 @@ const (
 	electionS            = 1.5
 )
 
-// A step may be overdue only if faults undo its work as fast as it is done: it has had so many fences, and a trainer has counted lately.
-const thrashingFences, thrashingS = 50, 20
+// A step may be overdue only if faults undo its work as fast as it is done: so many of its workers have really been absent, and a trainer has counted lately.
+const thrashingAbsences, thrashingS = 50, 20
 
 // A leader is the shell that the conductor would be.
 type leader struct {
@@ -118,12 +118,13 @@ func (l *leader) hear(report step.Report) {
 
 func (l *leader) judgeProposal(entry step.Entry) {
 	for _, r := range entry.Records {
+		judgeAbsences(l.ledger, r, func(id step.Worker) bool { return l.byID[id].isListed })
 		t := l.tries[r.Key]
 		switch {
 		case t == nil: // an entry that this leader has yet to read has ended the step
 		case r.Commit != nil:
 			judgeFinding(r, func(stage int) step.Round { return t.rounds[stage].Round })
-		case r.Abort != nil && r.Abort.Cause == step.Overdue && t.fences >= thrashingFences && l.now-t.countedAt < thrashingS:
+		case r.Abort != nil && r.Abort.Cause == step.Overdue && t.absences >= thrashingAbsences && l.now-t.countedAt < thrashingS:
 		case r.Abort != nil && (r.Abort.Cause != step.Cancelled || !t.isDoomed):
 			able := make([]bool, l.Stages)
 			for _, n := range l.slots {

@@ -138,6 +138,9 @@ var plantedBugs = []struct {
 	{name: "a refused contribution is committed", breaks: "has put out", edits: edits{
 		in("queue.go", "if receipt != nil && !slices.ContainsFunc(repairs.Fences, voids) {", "if _ = voids; receipt != nil {"),
 	}},
+	{name: "a worker that is there is fenced", breaks: "fenced as absent", edits: edits{
+		in("repair.go", "case !isListed && !s.isFenced():", "case (!isListed || s.granted > 2) && !s.isFenced():"),
+	}},
 	{name: "a worker that was only silent never works again", breaks: "repair could help", edits: edits{
 		in("deal.go", "case fault >= Refusal:", "case fault >= Absence:"),
 	}},

@@ -76,7 +76,7 @@ type world struct {
 type try struct {
 	rounds            []round
 	passes, countedAt float64
-	fences            int
+	absences          int
 	refusals          int
 	// leftOut counts, by microbatch, the times that a trainer has.
 	leftOut               map[int]int
@@ -170,8 +170,10 @@ func (w *world) store(entry step.Entry) (isStored bool) {
 	for _, r := range entry.Records {
 		w.say("entry %d: %s", entry.Number, describe(r))
 		w.tally.Fences += len(r.Fences)
-		if t := w.tries[r.Key]; t != nil {
-			t.fences += len(r.Fences)
+		for _, fence := range r.Fences {
+			if fence.Fault == step.Absence { // which judgeAbsences has checked
+				w.tries[r.Key].absences++
+			}
 		}
 		w.tally.Yields += len(r.Yields)
 		w.tally.EntryBytes += recordBytes(r)

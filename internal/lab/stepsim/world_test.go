@@ -362,6 +362,7 @@ func (s *search) tick(st *state) {
 
 func (s *search) judgeProposal(st *state, entry step.Entry) {
 	for _, r := range entry.Records {
+		judgeAbsences(s.ledgers.at(st.ledger), r, func(w step.Worker) bool { return st.unlisted>>w.Peer&1 == 0 })
 		if r.Abort != nil {
 			judgeAbort(r, s.able(st, r.Key), int(st.refusals))
 		}
