@@ -34,17 +34,7 @@ func (s *Step) deal(key Key, shape Shape, roster [][]Candidate, earlier []*Step)
 	}
 	for position := range shape.Positions() {
 		stage, first := shape.Cell(position, 0)
-		// Each layer but the first begins elsewhere in the line, so that one worker's microbatches meet many others.
-		layers := min(4, max(1, shape.Microbatches/500))
-		for layer := range layers {
-			line, turn := takers[stage], 0
-			if layer > 0 {
-				turn = int(uint64(uint32(layer*shape.Positions()+position)*0x9e3779b9) * uint64(len(line)) >> 32)
-			}
-			copy(line, slices.Concat(line[turn:], line[:turn]))
-			s.divide(&r, stage, span(first+layer*shape.Microbatches/layers, first+(layer+1)*shape.Microbatches/layers), line)
-			copy(line, slices.Concat(line[len(line)-turn:], line[:len(line)-turn]))
-		}
+		s.divide(&r, stage, span(first, first+shape.Microbatches), takers[stage])
 	}
 	return []Record{r}
 }
