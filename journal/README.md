@@ -275,3 +275,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A safe member cannot be promised beside a bound on the noise](585-a-safe-member-and-the-noise.md)
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)
+- [Trying to break the new step](600-breaking-the-step.md)
