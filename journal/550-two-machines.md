@@ -57,6 +57,9 @@ The same 1,400 fresh seeds of `states`, `custody`, `disks`, `lies` and `states -
 None is a lost step or a wrong state, and none rests on one machine. Of the six more, two wait past the deadline for a member that has died, and one aborts with nobody present, as seeds of `009f696a` do. In one, a lone member's checkpoint was written, unsettled, just after a dispute with the archive.
 Two were the judge's, which is mended: it took peers without the state for sound disks, and demanded the archive's file though a forger was its checker.
 
+On the real peer's core, 1,200 more seeds in production had five failures, again of time alone. One was the simulated organiser's, who brought nobody for the last step.
+Two show a cost of holding a step: if the plan that refills a stage moves all of another's trainers, which have already asked for that step, they give it up, and it aborts.
+
 ## Three disks, and the check that was loosened
 
 Until `334cff82`, the simulator and the audit demanded three disks, or as many as the step had members. **That check was wrong, and is not put back.**

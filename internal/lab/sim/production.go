@@ -31,7 +31,7 @@ func (w *world) isProduction() bool { return w.settings.Terms == pb.Terms_TERMS_
 func (w *world) answerCall(advice string) {
 	const spareMachines, takes = 6, 5 * time.Second // the spare ones are for after the faults
 	switch {
-	case !w.isProduction() || w.isEnding || !strings.Contains(advice, "add a volunteer"):
+	case !w.isProduction() || w.finished != nil || !strings.Contains(advice, "add a volunteer"):
 	case w.now >= w.calmAt:
 		w.recruit()
 	case w.now >= w.recruitedAt+takes && len(w.machines)+spareMachines < fewMachines:
