@@ -28,6 +28,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 	}{
 		{&pb.ArchiveGlance{}, "No archive answers.", "start one with `swarmweave archive`"},
 		{stage(&pb.ArchiveGlance_Stage{NewestStep: 2, Disagreeing: []string{"ada", "bo"}, Difference: "w"}), "", "no checkpoint since step 2, as the computations of ada and bo have differed (w)"},
+		{stage(&pb.ArchiveGlance_Stage{InDoubt: []string{"ada"}, Disagreeing: []string{"ada", "bo"}}), "", "ada and bo have differed"},
 		{stage(&pb.ArchiveGlance_Stage{Failing: []string{"bo"}}), "", "as bo did not give one in time"},
 		{stage(&pb.ArchiveGlance_Stage{UnauditedStep: 3, IndependentStep: 1, HeldSteps: []uint64{1, 3}}), "", "rests on volunteers. It keeps its own of step 1. If you do not trust them, go back with `swarmweave rewind --to 1`"},
 		{unaudited, "An export needs your word.", "start it with `--trust-step 3`"},

@@ -129,15 +129,17 @@ func (r *Record) lacksSecond(g *pb.ArchiveGlance_Stage) bool {
 func (r *Record) checkpointStrains() (strains []string) {
 	const mostStrains, overdueIntervals, newsSteps = 3, 4, 1000
 	for index, g := range r.glance.GetArchive().GetStages() {
-		switch isOverdue := r.lastStep(index) > g.NewestStep+overdueIntervals*g.Interval; {
-		case len(g.InDoubt) > 0:
+		if len(g.InDoubt) > 0 {
 			strains = append(strains, fmt.Sprintf("In stage %d, the weights of %s are in doubt and cannot be computed again, so no gradient comes from there. Bring back a peer that has "+
 				"the last checkpoint and the results since, or run `swarmweave rollback`. To go on from one side's weights, revoke the other, and run `swarmweave rollback --accept`.",
 				index, Printable(strings.Join(g.InDoubt, " and "))))
+		}
+		switch isOverdue := r.lastStep(index) > g.NewestStep+overdueIntervals*g.Interval; {
 		case len(g.Disagreeing) > 0:
 			strains = append(strains, fmt.Sprintf("Stage %d has no checkpoint since step %d, as the computations of %s have differed (%s). They replay, and others are tried. "+
 				"If that recurs, one has a faulty loop or faulty hardware: add a volunteer or run the script in the archive, or revoke the one at fault.",
 				index, g.NewestStep, Printable(strings.Join(g.Disagreeing, " and ")), Printable(g.Difference)))
+		case len(g.InDoubt) > 0:
 		case r.lacksSecond(g):
 			strains = append(strains, fmt.Sprintf("Only one machine has computed stage %d's checkpoint of step %d, so this production run exports nothing after step %d, and begins no edition. "+
 				"Add a volunteer, or run the script in the archive beside one.", index, g.NewestStep, g.SettledStep))
