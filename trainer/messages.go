@@ -133,6 +133,9 @@ type Reply struct {
 	Given string `json:"given,omitempty"`
 	// Counted has the Names of this peer's inputs that are in the Receipt's average, whichever requests gave them.
 	Counted []string `json:"counted,omitempty"`
+	// Unnamed says that the average has another request's input, whose names the peer does not know:
+	// it had none, or the disk has lost them.
+	Unnamed bool     `json:"unnamed,omitempty"`
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Result names a read-only file that holds the committed average.
 	Result string `json:"result,omitempty"`

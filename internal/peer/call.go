@@ -80,6 +80,7 @@ func (c *call) run() (trainer.Reply, error) {
 	}
 	if end.IsCounted {
 		reply.Counted = c.namesIn(end.HandIn)
+		reply.Unnamed = len(reply.Counted) == 0 && end.HandIn != end.Given
 	}
 	return reply, end.Err
 }

@@ -12,6 +12,9 @@
 
 **Fix.** [The client names each input, and the reply lists those that count](../582-inputs-have-names.md).
 
+**Found after that fix**, by [a storm](../601-the-storms-of-protocol-10.md). A peer that came back on an old disk had no note of the names, and so denied values that counted.
+Its reply now says `unnamed`, and `counted` is then `None`.
+
 **Tests.** `test_a_gpu_that_is_left_out_is_never_told_that_its_values_stand`, `test_counted_is_right_though_a_call_ends_before_it_hears_anything`.
 
 **Cost.** One small synced write in each `Peer.average`.

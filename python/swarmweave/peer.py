@@ -39,12 +39,13 @@ Result = TypeVar("Result")
 class Average(Generic[Tensors]):
     """A step's committed average. It is the same on every peer, whether or not this call's values were `counted`.
 
+    `counted` is None if an interrupted call's values may be in it, and the peer's disk has lost the note of that.
     `zeros` says that it stands in for one that hostile members made not finite, or larger than the run's bound.
     """
 
     tensors: Tensors
     receipt: Receipt
-    counted: bool
+    counted: bool | None
     zeros: bool = False
 
 
@@ -328,7 +329,7 @@ class Peer:
         self._has_moved, self._next_step, self._given = True, 0, {}
         return Stale("this peer has been moved to another stage: ask `placed` which, and compute the tensors for that")
 
-    def _decide(self, hand_in: Json, given: Given, stage: int) -> tuple[Json, bool]:
+    def _decide(self, hand_in: Json, given: Given, stage: int) -> tuple[Json, bool | None]:
         """Returns the next step's reply, and whether it counts these values, from this call or from an earlier one."""
         for earlier in self._given.values():
             earlier.hash()  # which frees its memory
@@ -343,6 +344,8 @@ class Peer:
         except Aborted as aborted:
             self._pass(stage, aborted.history)
             raise
+        if reply.get("unnamed") and any(one.hash() == given.hash() for one in self._given.values() if one is not given):
+            return reply, None
         counted = [self._given[one] for one in reply.get("counted", []) if one in self._given]
         return reply, given in counted or any(one.hash() == given.hash() for one in counted)
 

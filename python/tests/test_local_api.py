@@ -154,9 +154,12 @@ def test_weights_that_are_damaged_after_the_reply_are_loaded_again(swarm_of, tmp
 
 
 @pytest.mark.parametrize("settings", [{}, {"noise": 0.01}])
-@pytest.mark.parametrize(("second", "restarts"), [(1, False), (1, True), (2, False)])
+@pytest.mark.parametrize(
+    ("second", "disk", "counted"),
+    [(1, None, True), (1, "whole", True), (2, None, False), (1, "old", None), (2, "old", False)],
+)
 def test_counted_is_right_though_a_call_ends_before_it_hears_anything(
-    swarm_of, monkeypatch, settings, second, restarts
+    swarm_of, monkeypatch, settings, second, disk, counted
 ):
     def interrupted(line, read=client.Line.read_reply):
         if (reply := read(line)).get("event") == "accepted":
@@ -170,9 +173,11 @@ def test_counted_is_right_though_a_call_ends_before_it_hears_anything(
     monkeypatch.setattr(client.Line, "read_reply", interrupted)
     with pytest.raises(KeyboardInterrupt):
         script.average(torch.ones(4))
-    if restarts:
+    if disk:
         ada.daemon.kill()
+        if disk == "old":
+            (ada.dir / "seen.bin").unlink()
         swarm.add_peer("ada")
     average = script.average(torch.full((4,), float(second)))
     assert average.receipt.step == 1 and average.tensors.tolist() == pytest.approx([1] * 4, abs=0.2)
-    assert average.counted == (second == 1)
+    assert average.counted is counted
