@@ -276,3 +276,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)
 - [Trying to break the new step](600-breaking-the-step.md)
+- [Invites that last, and that stay spent](620-invites-that-last.md)

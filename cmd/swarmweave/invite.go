@@ -24,7 +24,7 @@ type inviteCommand struct {
 }
 
 type inviteLimits struct {
-	Expires time.Duration `group:"Invite" default:"168h" help:"Enrol nobody with it after this long; 0 means never. Peers that have enrolled stay."`
+	Expires time.Duration `group:"Invite" help:"Enrol nobody with it after this long. Peers that have enrolled stay. The default is: never."`
 	Uses    uint32        `group:"Invite" default:"50000" help:"Enrol at most this many peers with it; 0 means any number."`
 }
 

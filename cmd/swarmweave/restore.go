@@ -23,6 +23,9 @@ type restoreCommand struct {
 	Trial bool `xor:"terms" help:"Only try the backup out, as a trial under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
 	// Off by default, as a stored run keeps its terms (journal/540-a-runs-terms.md). There is no gain to measure.
 	Production bool `xor:"terms" help:"Put the run into production, with --coordinators. The default is: the backup's terms."`
+	// Off by default, as a spent invite would have its uses back. Turn it on when the run was stopped before the backup,
+	// so that nobody needs a new invite (journal/620-invites-that-last.md).
+	KeepInvites bool `env:"-" help:"Nobody has enrolled since the backup, so invites with few --uses stay good."`
 	// Never a default, as the restored ledger can stop the live one, and one that has moved or is cut off cannot be seen
 	// (journal/bugs/a-restore-stops-the-live-run.md).
 	Yes bool `env:"-" help:"Give up the live ledger, and every step since the backup. Only --trial needs no such word."`
@@ -47,11 +50,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return errors.New("nothing was restored, as the run would lose every step since the backup, even if it goes on elsewhere. " +
 			"To try the backup out, add --trial. To give the live ledger up, stop its coordinators, and add --yes")
 	}
-	restore := ledger.Restore
-	if c.Production {
-		restore = ledger.RestoreProduction
+	err := ledger.Restoration{Production: c.Production, KeepInvites: c.KeepInvites}.Restore(c.File, c.Dir, c.Address, c.Coordinators)
+	if err == nil && !c.KeepInvites {
+		fmt.Fprintln(os.Stderr, "Invites with a lower --uses than the default enrol nobody more, as they may have been spent since the backup. "+
+			"Print new ones, or if nobody has enrolled since, restore with --keep-invites.")
 	}
-	err := restore(c.File, c.Dir, c.Address, c.Coordinators)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Restored the run. Stop all its old coordinators, then:\n  swarmweave coordinator --dir %s\n"+
 			"and join any others again with --join: a run of three serves once all are there. If it began with `init --weights`,\n"+

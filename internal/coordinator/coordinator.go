@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/commonweal/swarmweave/internal/coordinator/watchdog"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -44,6 +46,7 @@ type Coordinator struct {
 	rollCall    rollCall
 	watchdog    watchdog.Watchdog
 	watcher     *watcher
+	refusals    rate.Sometimes // of newcomers, for the log
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
 	// recordedAt is when this coordinator last saw the open rounds recorded, by whichever leader.
@@ -115,6 +118,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
 	c.unpacking, c.scribe.Authority = make(chan struct{}, 1), c.authority
+	c.refusals.Interval = time.Minute
 	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err

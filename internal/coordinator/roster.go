@@ -44,6 +44,7 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	}
 	err = c.ledger.Enrol(ctx, request.Ticket, &pb.Volunteer{Id: identity.IDOf(who.PublicKey), Name: request.Name, Person: request.Person, PublicKey: who.PublicKey})
 	if errors.Is(err, records.ErrRefused) {
+		c.refusals.Do(func() { c.log.Warn("a newcomer is turned away: see `swarmweave status`", "why", err) })
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

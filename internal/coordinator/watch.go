@@ -22,12 +22,17 @@ import (
 // creditEvery is how many glances share one sum of the contributions, for which up to a minute's receipts are read.
 const creditEvery = 20
 
+// invitesEvery is how many share one reading of the invites, of which there may be thousands.
+const invitesEvery = 4
+
 // A watcher keeps this coordinator's record of the run. Readers take its lock and never the conductor's, so no
 // number of them can hold a round up. Every coordinator has its own record, which therefore outlasts a takeover.
 type watcher struct {
 	pb.UnimplementedWatchServer
 	*Coordinator
 	shown atomic.Pointer[pb.Glance] // nil unless this coordinator conducts
+
+	invites atomic.Pointer[[]*pb.InviteUse]
 
 	recordMu sync.Mutex
 	record   *observe.Record
@@ -46,6 +51,9 @@ func (w *watcher) run(ctx context.Context) {
 		for range seen {
 			if w.readLedger(ctx); glances%creditEvery == 0 {
 				w.readContributions(ctx)
+			}
+			if glances%invitesEvery == 0 {
+				w.readInvites(ctx)
 			}
 			glances++
 		}
@@ -172,6 +180,14 @@ func (w *watcher) readContributions(ctx context.Context) {
 	}
 }
 
+func (w *watcher) readInvites(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if invites, err := w.ledger.Invites(ctx); err == nil {
+		w.invites.Store(&invites)
+	}
+}
+
 // followSettings starts the record afresh if the recipe has changed them.
 func (w *watcher) followSettings() {
 	w.WithRecord(func(*observe.Record) {
@@ -215,6 +231,9 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	}
 	if why := cmp.Or(w.outOfDate(), w.rollCall.whyWaiting()); why != "" {
 		overview.Health = observe.Health{Verdict: observe.Stalled, Concerns: []string{why}}
+	}
+	if invites := w.invites.Load(); invites != nil {
+		overview.Health = overview.Health.WithInvites(time.Now(), *invites)
 	}
 	return overview
 }

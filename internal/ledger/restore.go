@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/bundle"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -18,15 +19,30 @@ import (
 )
 
 // Restore makes dir the folder of the first of so many coordinators of the run in a backup, or with 0 of as many as it had.
-// Invites, tokens and certificates stay valid. What was confirmed after the backup is lost, so stop all the old coordinators first.
+// Tokens and certificates stay valid, and invites whose uses are not counted. What was confirmed after the backup is lost,
+// so stop all the old coordinators first.
 func Restore(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, func(*folder, records.Database) error { return nil })
+	return Restoration{}.Restore(path, dir, address, coordinators)
 }
 
-// RestoreProduction is Restore, and puts the run into production.
-func RestoreProduction(path, dir, address string, coordinators uint32) error {
+// A Restoration has the organiser's choices.
+type Restoration struct {
+	// Production puts the run into production.
+	Production bool
+	// KeepInvites is the organiser's word that nobody has enrolled since the backup.
+	KeepInvites bool
+}
+
+// Restore is the package's, with these choices.
+func (r Restoration) Restore(path, dir, address string, coordinators uint32) error {
 	return restore(path, dir, address, coordinators, func(_ *folder, d records.Database) error {
-		return records.SetTerms(d, pb.Terms_TERMS_PRODUCTION)
+		if !r.KeepInvites {
+			records.EndCountedInvites(d, time.Now())
+		}
+		if r.Production {
+			return records.SetTerms(d, pb.Terms_TERMS_PRODUCTION)
+		}
+		return nil
 	})
 }
 

@@ -121,7 +121,7 @@ func (x Controls_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Controls_State.Descriptor instead.
 func (Controls_State) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Drop_Reason int32
@@ -204,7 +204,7 @@ func (x Drop_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drop_Reason.Descriptor instead.
 func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Settings are what a run is created with. Controls may replace a few of them.
@@ -585,6 +585,110 @@ func (x *Volunteer) GetMachines() uint32 {
 	return 0
 }
 
+// An InviteUse is what the ledger knows of an invite that somebody has shown. Times are in Unix milliseconds, or 0.
+type InviteUse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Serial    uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Person    string                 `protobuf:"bytes,2,opt,name=person,proto3" json:"person,omitempty"`
+	MadeMs    int64                  `protobuf:"varint,3,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
+	ExpiresMs int64                  `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	MaxUses   uint32                 `protobuf:"varint,5,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
+	// When it was last shown.
+	AtMs int64 `protobuf:"varint,6,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Why that newcomer was turned away, if it was.
+	Refusal string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Never stored.
+	Uses          uint64 `protobuf:"varint,8,opt,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InviteUse) Reset() {
+	*x = InviteUse{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InviteUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InviteUse) ProtoMessage() {}
+
+func (x *InviteUse) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InviteUse.ProtoReflect.Descriptor instead.
+func (*InviteUse) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InviteUse) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *InviteUse) GetPerson() string {
+	if x != nil {
+		return x.Person
+	}
+	return ""
+}
+
+func (x *InviteUse) GetMadeMs() int64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return 0
+}
+
+func (x *InviteUse) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *InviteUse) GetMaxUses() uint32 {
+	if x != nil {
+		return x.MaxUses
+	}
+	return 0
+}
+
+func (x *InviteUse) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *InviteUse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *InviteUse) GetUses() uint64 {
+	if x != nil {
+		return x.Uses
+	}
+	return 0
+}
+
 // An Edition is a run's code and recipe. Only its trainers compute its steps, and apply their results.
 // A run begins with none, whose number is 0.
 type Edition struct {
@@ -608,7 +712,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +724,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +737,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Edition) GetNumber() uint64 {
@@ -733,7 +837,7 @@ type Controls struct {
 
 func (x *Controls) Reset() {
 	*x = Controls{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +849,7 @@ func (x *Controls) String() string {
 func (*Controls) ProtoMessage() {}
 
 func (x *Controls) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +862,7 @@ func (x *Controls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controls.ProtoReflect.Descriptor instead.
 func (*Controls) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Controls) GetVersion() uint64 {
@@ -935,7 +1039,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1051,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1064,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Plan) GetVersion() uint64 {
@@ -1025,7 +1129,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1141,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1154,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slice) GetGroup() uint32 {
@@ -1100,7 +1204,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1216,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1229,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Drop) GetId() uint64 {
@@ -1191,7 +1295,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1307,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1320,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Scale) GetWeight() float64 {
@@ -1319,7 +1423,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1435,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1448,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -1647,7 +1751,7 @@ type Conduct struct {
 
 func (x *Conduct) Reset() {
 	*x = Conduct{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1763,7 @@ func (x *Conduct) String() string {
 func (*Conduct) ProtoMessage() {}
 
 func (x *Conduct) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1776,7 @@ func (x *Conduct) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
 func (*Conduct) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Conduct) GetId() uint64 {
@@ -1714,7 +1818,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1830,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1843,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1767,7 +1871,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1883,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1896,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -1829,7 +1933,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1945,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1958,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dataset) GetName() string {
@@ -1892,7 +1996,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2008,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2021,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -1962,7 +2066,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2078,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2091,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -2062,7 +2166,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2178,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2191,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -2147,7 +2251,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2263,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2276,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -2233,7 +2337,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2349,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2362,7 @@ func (x *Plan_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Group.ProtoReflect.Descriptor instead.
 func (*Plan_Group) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Plan_Group) GetPeers() []uint64 {
@@ -2277,7 +2381,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2393,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2406,7 @@ func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Stage.ProtoReflect.Descriptor instead.
 func (*Plan_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Plan_Stage) GetGroups() []*Plan_Group {
@@ -2338,7 +2442,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2454,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2467,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -2462,7 +2566,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2578,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2591,7 @@ func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Totals.ProtoReflect.Descriptor instead.
 func (*Receipt_Totals) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Receipt_Totals) GetMembers() uint32 {
@@ -2522,7 +2626,7 @@ type Receipt_Voter struct {
 
 func (x *Receipt_Voter) Reset() {
 	*x = Receipt_Voter{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2638,7 @@ func (x *Receipt_Voter) String() string {
 func (*Receipt_Voter) ProtoMessage() {}
 
 func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2651,7 @@ func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Voter.ProtoReflect.Descriptor instead.
 func (*Receipt_Voter) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 2}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *Receipt_Voter) GetId() uint64 {
@@ -2583,7 +2687,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2699,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2712,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -2672,7 +2776,7 @@ type Dossier_Input struct {
 
 func (x *Dossier_Input) Reset() {
 	*x = Dossier_Input{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2788,7 @@ func (x *Dossier_Input) String() string {
 func (*Dossier_Input) ProtoMessage() {}
 
 func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2801,7 @@ func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier_Input.ProtoReflect.Descriptor instead.
 func (*Dossier_Input) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Dossier_Input) GetStep() uint64 {
@@ -2758,7 +2862,17 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x06R\x06serial\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\tR\x06person\x12\x1b\n" +
-	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\xcd\x01\n" +
+	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\xd1\x01\n" +
+	"\tInviteUse\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
+	"\x06person\x18\x02 \x01(\tR\x06person\x12\x17\n" +
+	"\amade_ms\x18\x03 \x01(\x03R\x06madeMs\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x04 \x01(\x03R\texpiresMs\x12\x19\n" +
+	"\bmax_uses\x18\x05 \x01(\rR\amaxUses\x12\x13\n" +
+	"\x05at_ms\x18\x06 \x01(\x03R\x04atMs\x12\x18\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\x12\x12\n" +
+	"\x04uses\x18\b \x01(\x04R\x04uses\"\xcd\x01\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\x12\x16\n" +
@@ -2999,7 +3113,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -3008,89 +3122,90 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Range)(nil),          // 4: swarmweave.v1.Range
 	(*Bounds)(nil),         // 5: swarmweave.v1.Bounds
 	(*Volunteer)(nil),      // 6: swarmweave.v1.Volunteer
-	(*Edition)(nil),        // 7: swarmweave.v1.Edition
-	(*Controls)(nil),       // 8: swarmweave.v1.Controls
-	(*Plan)(nil),           // 9: swarmweave.v1.Plan
-	(*Slice)(nil),          // 10: swarmweave.v1.Slice
-	(*Drop)(nil),           // 11: swarmweave.v1.Drop
-	(*Scale)(nil),          // 12: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 13: swarmweave.v1.Receipt
-	(*Conduct)(nil),        // 14: swarmweave.v1.Conduct
-	(*Account)(nil),        // 15: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 16: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 17: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 18: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 19: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 20: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 21: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 22: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 23: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 24: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 25: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 26: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 27: swarmweave.v1.Account.Line
-	(*Dossier_Input)(nil),  // 28: swarmweave.v1.Dossier.Input
-	(*WeightsFile)(nil),    // 29: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 30: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 31: swarmweave.v1.Suspension
-	(*Harm)(nil),           // 32: swarmweave.v1.Harm
-	(*Waiver)(nil),         // 33: swarmweave.v1.Waiver
-	(*Span)(nil),           // 34: swarmweave.v1.Span
-	(*Verdict)(nil),        // 35: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 36: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 37: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 38: swarmweave.v1.Guard
-	(*Mark)(nil),           // 39: swarmweave.v1.Mark
+	(*InviteUse)(nil),      // 7: swarmweave.v1.InviteUse
+	(*Edition)(nil),        // 8: swarmweave.v1.Edition
+	(*Controls)(nil),       // 9: swarmweave.v1.Controls
+	(*Plan)(nil),           // 10: swarmweave.v1.Plan
+	(*Slice)(nil),          // 11: swarmweave.v1.Slice
+	(*Drop)(nil),           // 12: swarmweave.v1.Drop
+	(*Scale)(nil),          // 13: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 14: swarmweave.v1.Receipt
+	(*Conduct)(nil),        // 15: swarmweave.v1.Conduct
+	(*Account)(nil),        // 16: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 17: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 18: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 19: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 20: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 21: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 22: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 23: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 24: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 25: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 26: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 27: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 28: swarmweave.v1.Account.Line
+	(*Dossier_Input)(nil),  // 29: swarmweave.v1.Dossier.Input
+	(*WeightsFile)(nil),    // 30: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 31: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 32: swarmweave.v1.Suspension
+	(*Harm)(nil),           // 33: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 34: swarmweave.v1.Waiver
+	(*Span)(nil),           // 35: swarmweave.v1.Span
+	(*Verdict)(nil),        // 36: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 37: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 38: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 39: swarmweave.v1.Guard
+	(*Mark)(nil),           // 40: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	29, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	30, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	30, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	31, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	31, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	32, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
-	33, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	34, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	34, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	34, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	35, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
-	7,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
-	7,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
-	7,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
+	32, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	33, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	34, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	35, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	35, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	35, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	36, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	8,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
+	8,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
+	8,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
 	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	23, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	8,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	24, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	12, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	24, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	10, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	10, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	11, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	24, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	25, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	7,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	36, // 27: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	37, // 28: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	37, // 29: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
+	25, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	11, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	11, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	12, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	25, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	26, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	37, // 27: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	38, // 28: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	38, // 29: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 30: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	12, // 31: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	26, // 32: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	38, // 33: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 34: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	27, // 35: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	19, // 36: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	17, // 37: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	19, // 38: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	17, // 39: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	39, // 40: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	19, // 41: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	19, // 42: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	19, // 43: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	19, // 44: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	28, // 45: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	19, // 46: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	22, // 47: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	13, // 31: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	27, // 32: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	39, // 33: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	15, // 34: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	28, // 35: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	20, // 36: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	18, // 37: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	20, // 38: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	18, // 39: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	40, // 40: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	20, // 41: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	20, // 42: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	20, // 43: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	20, // 44: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	29, // 45: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	20, // 46: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	23, // 47: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
 	4,  // 48: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
 	49, // [49:49] is the sub-list for method output_type
 	49, // [49:49] is the sub-list for method input_type
@@ -3109,17 +3224,17 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

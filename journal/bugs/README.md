@@ -21,7 +21,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
-- [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
 - [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
 - [Members and local users see too much](members-and-local-users-see-too-much.md)
@@ -514,6 +513,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: security
 
+- [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Any member could be first with published code's settings](a-member-gives-an-editions-settings.md)
 - [One neighbour in a pipeline could have honest peers suspended](a-neighbour-frames-a-sender.md)
 - [One key's claim made an archive say that it cannot write](a-claim-makes-an-archive-doubt-its-disk.md)

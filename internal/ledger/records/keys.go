@@ -22,6 +22,8 @@ const (
 	clocksKey   = "clocks"
 	// foundedKey holds the epoch with which the run was last restored.
 	foundedKey = "founded"
+	// invitesFromKey holds the time of the last restore that lost the count of invites' uses, in Unix microseconds.
+	invitesFromKey = "invites-from"
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 
@@ -31,6 +33,8 @@ const (
 	volunteerPrefix  = "volunteer/"
 	revokedPrefix    = "revoked/"
 	withdrawnPrefix  = "withdrawn/"
+	usesPrefix       = "uses/"
+	invitePrefix     = "invite/"
 	checkpointPrefix = "checkpoint/"
 	receiptPrefix    = "receipt/"
 
@@ -70,7 +74,8 @@ func volunteerKey(id identity.ID) string { return volunteerPrefix + number(id) }
 func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
 
 // usesKey counts a ticket's uses by how often it was written. So enrolments need not read it, nor wait for each other.
-func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
+func usesKey(ticket uint64) string      { return usesPrefix + number(ticket) }
+func inviteKey(serial uint64) string    { return invitePrefix + number(serial) }
 func withdrawnKey(ticket uint64) string { return withdrawnPrefix + number(ticket) }
 
 func accountKey(stage uint32) string      { return "account/" + number(uint64(stage)) }

@@ -2,12 +2,12 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -38,47 +38,56 @@ func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Vol
 	if err != nil {
 		return err
 	}
+	use, err := encode(useOf(ticket, volunteer.Person, ""))
+	if err != nil {
+		return err
+	}
 	conditions := []clientv3.Cmp{
 		unwritten(volunteerKey(volunteer.Id)), unwritten(revokedKey(volunteer.Id)), unwritten(withdrawnKey(ticket.ID)), unwritten(withdrawnKey(ticket.Serial)),
 	}
 	if ticket.MaxUses > 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.Version(usesKey(ticket.Serial)), "<", int64(ticket.MaxUses)))
 	}
-	enrol := []clientv3.Op{clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.Serial), "")}
+	enrol := []clientv3.Op{
+		clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.Serial), ""), clientv3.OpPut(inviteKey(ticket.Serial), use),
+	}
 	look := []clientv3.Op{
 		clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id)),
 		clientv3.OpGet(withdrawnKey(ticket.ID)), clientv3.OpGet(withdrawnKey(ticket.Serial)),
 	}
-	expired := !ticket.Expires.IsZero() && time.Now().After(ticket.Expires)
-	if expired {
+	lapse, err := b.lapseOf(ctx, ticket)
+	if err != nil {
+		return err
+	}
+	if lapse != "" {
 		enrol = look
 	}
 	result, err := b.store.Insist(ctx, conditions, enrol, look)
-	if err != nil || result.Succeeded && !expired {
+	if err != nil || result.Succeeded && lapse == "" {
 		return err
 	}
-	return whyNotEnrolled(result, volunteer, ticket, expired)
+	if isSettled, err := standingOf(result, volunteer); isSettled {
+		return err
+	}
+	return b.turnAway(ctx, useOf(ticket, volunteer.Person, cmp.Or(lapse, fmt.Sprintf("the invite's %d uses are spent", ticket.MaxUses))))
 }
 
-// whyNotEnrolled is given what Enrol looked at. It returns nil if the volunteer was enrolled before.
-func whyNotEnrolled(result Outcome, volunteer *pb.Volunteer, ticket identity.Ticket, expired bool) error {
+// standingOf is given what Enrol looked at. It settles for a volunteer that was enrolled before, or is not wanted.
+func standingOf(result Outcome, volunteer *pb.Volunteer) (isSettled bool, err error) {
 	enrolled, err := decode[pb.Volunteer](result.Value(0))
 	switch {
 	case err != nil:
-		return err
+		return true, err
 	case len(result.pairs(1)) > 0:
-		return fmt.Errorf("%w: this peer was revoked; ask the run's organiser why", ErrRefused)
+		return true, fmt.Errorf("%w: this peer was revoked; ask the run's organiser why", ErrRefused)
 	case bytes.Equal(enrolled.PublicKey, volunteer.PublicKey):
-		return nil
+		return true, nil
 	case enrolled.Id != 0:
-		return fmt.Errorf("%w: another peer has this ID; start again with an empty --dir", ErrRefused)
+		return true, fmt.Errorf("%w: another peer has this ID; start again with an empty --dir", ErrRefused)
 	case len(result.pairs(2))+len(result.pairs(3)) > 0:
-		return fmt.Errorf("%w: the invite was withdrawn; ask the run's organiser for a new one", ErrRefused)
-	case expired:
-		return fmt.Errorf("%w: the invite expired at %s; ask the run's organiser for a new one",
-			ErrRefused, ticket.Expires.UTC().Format(time.RFC3339))
+		return true, fmt.Errorf("%w: the invite was withdrawn; ask the run's organiser for a new one", ErrRefused)
 	}
-	return fmt.Errorf("%w: the invite's %d uses are spent; ask the run's organiser for a new one", ErrRefused, ticket.MaxUses)
+	return false, nil
 }
 
 // Enrolment returns a key's first, which is empty if the roster does not have it.

@@ -82,7 +82,7 @@ func TestAKeyThatReturnsAfterARestoreSpendsItsInviteAgain(t *testing.T) {
 	s.settle()
 	stop()
 	s.founder.Dir += "-restored"
-	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	testkit.Check(t, ledger.Restoration{KeepInvites: true}.Restore(backup, s.founder.Dir, s.founder.Address, 1))
 	s.coordinate(s.founder)
 	for bans := 1; bans <= 2; bans++ { // each shows that it has called, and two calls must count once
 		testkit.Eventually(t, "a ban on its disk", func() bool {
@@ -118,7 +118,6 @@ func TestABannedMachineCannotReturnWithANewKey(t *testing.T) {
 }
 
 func TestASpentInviteStaysSpentAfterARestore(t *testing.T) {
-	testkit.KnownBug(t, "a-restore-gives-an-invite-its-uses-back", "the spent invite enrols another key")
 	s := newRun(t, oneGroup)
 	stop, backup := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip")
 	s.add(1)
@@ -135,6 +134,8 @@ func TestASpentInviteStaysSpentAfterARestore(t *testing.T) {
 	if enrolled, _ := peer.Enrol(s.ctx, once); enrolled != nil {
 		t.Error("the spent invite enrols another key")
 	}
+	once.Dir, once.Invite.Ticket = t.TempDir(), s.token.Authority.SignTicket(time.Time{}, 1)
+	testkit.Must(peer.Enrol(s.ctx, once))
 }
 
 func TestABackupCannotSignCode(t *testing.T) {

@@ -20,6 +20,8 @@ type Invite struct {
 	Ticket       []byte // From SignTicket.
 	// Person is to whom it is made out, if to anybody. The ticket's ID follows from that.
 	Person string
+	// CodeKey signs the run's code. It is zero if the run's own key does.
+	CodeKey Pin
 }
 
 // A Token is all that a coordinator needs to join a run. It is secret: its holder controls the run.
@@ -31,17 +33,25 @@ type Token struct {
 const (
 	invitePrefix = "invite1_"
 	tokenPrefix  = "secret1_"
-	// personMark begins the word after an invite's addresses that names its person.
-	personMark = "@"
+	// These begin the words that may follow an invite's addresses, in this order.
+	dateMark    = "~"
+	codeKeyMark = "!"
+	personMark  = "@"
 )
 
 // Encode returns the invite as one word, to copy and paste.
 func (i Invite) Encode() string {
-	words := slices.Clip(i.Coordinators)
+	words, cut := slices.Clip(i.Coordinators), min(len(i.Ticket), ticketBytes)
+	if date := i.Ticket[cut:]; len(date) > 0 {
+		words = append(words, dateMark+base64.RawURLEncoding.EncodeToString(date))
+	}
+	if i.CodeKey != (Pin{}) {
+		words = append(words, codeKeyMark+base64.RawURLEncoding.EncodeToString(i.CodeKey[:]))
+	}
 	if i.Person != "" {
 		words = append(words, personMark+url.QueryEscape(i.Person))
 	}
-	return pack(invitePrefix, slices.Concat(i.Pin[:], i.Ticket), words)
+	return pack(invitePrefix, slices.Concat(i.Pin[:], i.Ticket[:cut]), words)
 }
 
 // Encode returns the token as one word, to copy and paste.
@@ -57,12 +67,24 @@ func ParseInvite(text string) (Invite, error) {
 	if err != nil {
 		return Invite{}, fmt.Errorf("the invite %w: copy all of it again, or ask the run's organiser for a new one", err)
 	}
-	invite, last := Invite{Coordinators: coordinators, Pin: Pin(head), Ticket: head[len(Pin{}):]}, len(coordinators)-1
-	if escaped, isPersonal := strings.CutPrefix(coordinators[last], personMark); isPersonal && last > 0 {
-		invite.Coordinators = coordinators[:last]
-		invite.Person, err = url.QueryUnescape(escaped)
+	invite := Invite{Coordinators: coordinators, Pin: Pin(head)}
+	person, personErr := url.QueryUnescape(invite.takeLast(personMark))
+	codeKey, keyErr := base64.RawURLEncoding.DecodeString(invite.takeLast(codeKeyMark))
+	date, dateErr := base64.RawURLEncoding.DecodeString(invite.takeLast(dateMark))
+	invite.Person, invite.Ticket = person, slices.Concat(head[len(Pin{}):], date)
+	copy(invite.CodeKey[:], codeKey)
+	return invite, errors.Join(personErr, keyErr, dateErr)
+}
+
+// takeLast removes the word after the addresses, if it has this mark.
+func (i *Invite) takeLast(mark string) string {
+	last := len(i.Coordinators) - 1
+	word, isMarked := strings.CutPrefix(i.Coordinators[last], mark)
+	if !isMarked || last == 0 {
+		return ""
 	}
-	return invite, err
+	i.Coordinators = i.Coordinators[:last]
+	return word
 }
 
 // ParseToken reads what Token.Encode wrote.

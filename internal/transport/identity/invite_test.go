@@ -16,7 +16,7 @@ var (
 	authority = &Authority{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	addresses = []string{"example.org:7300", "[2001:db8::1]:7300"}
 	expiry    = time.Unix(2_000_000_000, 0)
-	invite    = Invite{addresses, authority.Pin(), authority.SignTicket(expiry, 3), ""}
+	invite    = Invite{addresses, authority.Pin(), authority.SignTicket(expiry, 3), "Zoë", Pin{1}}
 	token     = Token{addresses, authority}
 )
 
@@ -90,4 +90,28 @@ func FuzzTicket(f *testing.F) {
 			t.Errorf("forged %+v", ticket)
 		}
 	})
+}
+
+func TestATicketsDateIsSigned(t *testing.T) {
+	before := time.Now().Truncate(time.Microsecond)
+	signed := authority.SignTicket(expiry, 3)
+	if made := testkit.Must(authority.Pin().ReadTicket(signed)).Made; made.Before(before) || made.After(time.Now()) {
+		t.Errorf("it was made at %v", made)
+	}
+	later := bytes.Clone(signed)
+	later[ticketBytes+1]++
+	for _, changed := range [][]byte{later, signed[:ticketBytes]} {
+		if _, err := authority.Pin().ReadTicket(changed); err == nil {
+			t.Error("a ticket with another date, or none, is read")
+		}
+	}
+}
+
+func TestAnEarlierReleasesInviteIsRead(t *testing.T) {
+	parsed := testkit.Must(ParseInvite("invite1_T2FLvd0WQJJQ2sDcZsafRB00EpWScKdEPi5zfW8P0jQCTdX8hye08i3CowBrTFb2AADDUBrACqwkF_os4klNqToKgQQH" +
+		"0ANj8Qmb6Btu21j4ClAcKrwDZh9M3LdTSpr342hAqwNVXAEvzNpheauREB6u3wQxMjcuMC4wLjE6NzMwMCBAQWRh6gBtjA"))
+	ticket := testkit.Must(parsed.Pin.ReadTicket(parsed.Ticket))
+	if parsed.Person != "Ada" || len(parsed.Coordinators) != 1 || !ticket.Made.IsZero() || ticket.IsCounted() || parsed.CodeKey != (Pin{}) {
+		t.Errorf("got %+v with %+v", parsed, ticket)
+	}
 }

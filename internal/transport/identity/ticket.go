@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -14,11 +15,20 @@ type Ticket struct {
 	Serial  uint64    // Uses are counted by this, as all of a person's tickets have one ID.
 	Expires time.Time // Zero means never.
 	MaxUses uint32    // Zero means any number.
+	Made    time.Time // Zero in an older release's ticket.
 }
+
+// PublicUses is the default limit. An invite for so many is for the public, and nobody relies on its count.
+const PublicUses = 50_000
+
+// IsCounted reports whether the ticket is for so few that each use matters.
+func (t Ticket) IsCounted() bool { return 0 < t.MaxUses && t.MaxUses < PublicUses }
 
 const (
 	ticketFieldsBytes = 8 + 8 + 4
 	ticketBytes       = ticketFieldsBytes + ed25519.SignatureSize
+	// The date follows the signature, which covers it. An older release's ticket has none.
+	dateBytes = 8
 	// The expiry takes so many bits of its field. The rest are random, or zeros in an older release's ticket.
 	expiryBits = 40
 	// SerialMask has the bits in which a ticket's serial may differ from its ID.
@@ -57,19 +67,23 @@ func (a *Authority) SignTicketWithID(id uint64, expires time.Time, maxUses uint3
 	}
 	_, _ = rand.Read(fields[8 : 16-expiryBits/8])
 	binary.BigEndian.PutUint32(fields[16:], maxUses)
-	return append(fields, ed25519.Sign(a.key, append([]byte(ticketDomain), fields...))...)
+	date := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMicro()))
+	return slices.Concat(fields, ed25519.Sign(a.key, slices.Concat([]byte(ticketDomain), fields, date)), date)
 }
 
 // ReadTicket returns what a signed ticket says, if this run's authority signed it.
 func (p Pin) ReadTicket(signed []byte) (Ticket, error) {
-	if len(signed) != ticketBytes ||
-		!ed25519.Verify(p[:], append([]byte(ticketDomain), signed[:ticketFieldsBytes]...), signed[ticketFieldsBytes:]) {
+	if len(signed) != ticketBytes && len(signed) != ticketBytes+dateBytes ||
+		!ed25519.Verify(p[:], slices.Concat([]byte(ticketDomain), signed[:ticketFieldsBytes], signed[ticketBytes:]), signed[ticketFieldsBytes:ticketBytes]) {
 		return Ticket{}, errors.New("the invite was not made by this run: ask its organiser for a new one")
 	}
 	id, expiry := binary.BigEndian.Uint64(signed), binary.BigEndian.Uint64(signed[8:])
 	ticket := Ticket{ID: id, Serial: id ^ expiry>>expiryBits, MaxUses: binary.BigEndian.Uint32(signed[16:])}
 	if seconds := expiry % (1 << expiryBits); seconds != 0 {
 		ticket.Expires = time.Unix(int64(seconds), 0)
+	}
+	if date := signed[ticketBytes:]; len(date) > 0 {
+		ticket.Made = time.UnixMicro(int64(binary.BigEndian.Uint64(date)))
 	}
 	return ticket, nil
 }
