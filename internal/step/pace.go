@@ -6,22 +6,25 @@ import (
 )
 
 // The conductor's rates may be far off. So the step times a seat that keeps it waiting: one that has work queued while another
-// of its stage is done. A busy worker shows its true rate, and those who only wait for it have nothing queued.
+// of its stage is done. Those who only wait for such a seat have nothing queued.
 const (
-	// A seat is timed over so much of that.
-	timedFor = 2 * time.Second
+	// Those that are done must have had so many cells.
+	leastFinished = 10
+	// After so much of that, a seat's rate is what it has shown.
+	lateAfter = 2 * time.Second
 	// One that gets no further in so much of it is fenced, as even its sum may be stuck in its trainer.
 	stalledAfter = 8 * time.Second
 	// Both are at least as long as this many of its microbatches should take.
 	leastMicrobatches, longestS = 3, 3600
-	// What a worker has shown limits its rate, by this much less with each step.
-	forgiveness = 1.15
+	// What a worker has shown limits a rate that is so many times as high, by this much less with each step.
+	// Smaller errors are left to the deal's levelling.
+	farOff, forgiveness = 2, 1.3
 )
 
 type pace struct {
-	timed, still  time.Duration
-	counted, done int // when each of those began
-	isStalled     bool
+	late, still  time.Duration
+	done, queued int // at the last tick
+	isStalled    bool
 }
 
 // done grows with each cell that a seat counts, and each that it contributes.
@@ -60,35 +63,41 @@ func (l limits) relax() {
 
 // watch lets time pass for the seats that keep the oldest step waiting.
 func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
-	isDone := func(t taker) bool {
-		return t.seat != 0 && t.left == 0 && s.seat(t.seat).queued == 0 && !isEmpty(s.seat(t.seat).owes)
-	}
 	for stage, row := range s.stages {
-		isAwaited := slices.ContainsFunc(s.takers(roster[stage], nil), isDone)
-		least := map[Worker]time.Duration{}
+		rates, rate, finished := map[Worker]float64{}, 0.0, 0
+		for _, t := range s.takers(roster[stage], nil) {
+			rate += t.Rate
+			if seat := s.seat(t.seat); seat != nil && t.left == 0 {
+				finished += seat.owes.CountWithout()
+			}
+		}
+		// A seat with a few cells may be done at any time, which says nothing of the others.
+		isAwaited := finished >= max(1, min(leastFinished, s.Width(stage)/8))
 		for _, candidate := range roster[stage] {
 			if isAwaited && candidate.works() {
-				least[candidate.Worker] = time.Duration(min(leastMicrobatches/candidate.Rate, longestS) * float64(time.Second))
+				rates[candidate.Worker] = candidate.Rate
 			}
 		}
 		for _, number := range row.seats {
 			seat := s.seat(number)
-			p, counted := &seat.pace, seat.owes.CountWithout()-seat.left()
-			if done := seat.done(); done != p.done {
-				p.still, p.done = 0, done
+			p, least := &seat.pace, time.Duration(0)
+			if own := rates[seat.Worker]; own > 0 {
+				least = time.Duration(min(leastMicrobatches/own, longestS) * float64(time.Second))
 			}
-			if p.timed == 0 {
-				p.counted = counted
+			if seat.done() != p.done || seat.queued < p.queued {
+				p.still = 0
 			}
-			if isAwaited && seat.queued > 0 {
-				p.timed, p.still = p.timed+passed, p.still+passed
+			p.done, p.queued, p.isStalled = seat.done(), seat.queued, false
+			if !isAwaited || seat.queued == 0 || isWithin(seat.owes, seat.contributed) {
+				continue
 			}
-			p.isStalled = isAwaited && p.still > max(stalledAfter, least[seat.Worker])
-			if isAwaited && p.timed >= max(timedFor, least[seat.Worker]) && seat.left() > 0 {
-				// Half a cell stands for none, which is timed on until there is one.
-				shown[seat.Worker] = max(0.5, float64(counted-p.counted)) / p.timed.Seconds()
-				if counted > p.counted {
-					p.timed = 0
+			p.late, p.still = p.late+passed, p.still+passed
+			p.isStalled = p.still > max(stalledAfter, least)
+			// Over the whole step, as a busy link can hold all its gradients back for seconds. Half a cell stands for none.
+			if p.late >= max(lateAfter, least) && seat.left() > 0 {
+				counted := max(0.5, float64(seat.owes.CountWithout()-seat.left()))
+				if own := counted / (float64(s.Width(stage))/rate + p.late.Seconds()); farOff*own < rates[seat.Worker] {
+					shown[seat.Worker] = own
 				}
 			}
 		}

@@ -54,6 +54,15 @@ func TestACalmStepTakesOneEntryAndOnePassForEachCell(t *testing.T) {
 	}
 }
 
+func TestAFullLinkIsNotTakenForAStalledWorker(t *testing.T) {
+	t.Parallel()
+	s := realJob(t)
+	s.Depth, s.WindowS, s.Steps = 3, 12, 40
+	if tally := testkit.Must(Run(s, nil)); tally.Fences > 0 || tally.Seconds/float64(tally.Steps) > 1.15*s.FloorS() {
+		t.Fatal(tally)
+	}
+}
+
 func TestKeptParcelsSpareTheOtherStages(t *testing.T) {
 	t.Parallel()
 	s := realJob(t)
