@@ -103,7 +103,7 @@ func (b browser) counts(selector string, want int) {
 func (b browser) tour(url string) {
 	b.do(chromedp.Navigate(url))
 	b.sees("Healthy", "Step 2 waited for stage 0: the 10 Mbit/s uplink of peer-0-0.", "Stage 7", "1.10 × floor", hostile+" was dropped")
-	b.sees("Samples a second\n3.6", "Loss\n2.5\nin step 2", "Held-out loss\n2.75\nafter step 2")
+	b.sees("Tokens or samples a second\n3.6", "Loss\n2.5\nin step 2", "Held-out loss\n2.75\nafter step 2")
 	b.counts(".lines path", 2)
 	b.counts(".stage", 8)
 	b.counts(".bar i.floor", 16)
