@@ -2,6 +2,7 @@ package trainer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -37,6 +38,8 @@ type Client struct {
 	Folder string
 	// Since, if set, goes with a recipe, as in a Request.
 	Since *uint64
+	// Onlooker is for a program that watches a peer, and is not its trainer. The first hand-in stands, so it may make none.
+	Onlooker bool
 	// Names, if set, go with a hand-in, as in a Request.
 	Names []string
 	// Checks says that the trainer calls Holds on whatever it reads from a reply's files, which spares it a copy.
@@ -59,6 +62,9 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
 // If ctx ends first, the hand-in stands only if the peer had read all of it by then.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
+	if c.Onlooker {
+		return Reply{}, errors.New("an onlooker hands nothing in: use a Client without Onlooker")
+	}
 	if c.Loss != nil && (math.IsNaN(float64(*c.Loss)) || math.IsInf(float64(*c.Loss), 0)) {
 		c.Loss = nil // JSON has no such number
 	}

@@ -39,6 +39,20 @@ func fakePeer(t testing.TB, replies <-chan []byte) trainer.Client {
 	return client
 }
 
+func TestAnOnlookerWatchesAndHandsNothingIn(t *testing.T) {
+	replies := make(chan []byte, 2)
+	replies <- []byte(`{"status":{"step":7}}` + "\n")
+	replies <- []byte("{}\n")
+	client := fakePeer(t, replies)
+	client.Onlooker = true
+	if status, err := client.Status(t.Context()); err != nil || status.Step != 7 {
+		t.Errorf("its status is %+v, %v", status, err)
+	}
+	if _, err := client.Average(t.Context(), 7, "", 0); err == nil || len(replies) == 0 {
+		t.Errorf("its hand-in has reached the peer: %v", err)
+	}
+}
+
 func TestALossThatIsNotFiniteStopsNoHandIn(t *testing.T) {
 	replies := make(chan []byte, 1)
 	client := fakePeer(t, replies)
