@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow
 import pytest
 from pyarrow import parquet
-from tokenizers import Tokenizer, models, processors
+from tokenizers import Tokenizer, models, normalizers, processors
 from transformers import AutoTokenizer, LlamaTokenizer, PreTrainedTokenizerFast
 
 from life import tiny
@@ -79,6 +79,7 @@ FORMS = {
     "a.jsonl": [LINES.replace(b'"text"', b'"content"'), "--column=content"],
     "a.csv": [table()],
     "excel.csv": [table(";") + b";\r\n"],
+    "pipes.csv": [table("|")],
     "a.tsv.gz": [gzip.compress(table("\t"))],
     "table.txt": [table(header=("id", "body")), "--format=csv", "--column=body"],
     "a.parquet": [as_parquet(id=range(40), text=TEXTS)],
@@ -120,6 +121,11 @@ REFUSED = {
     "pointer.parquet": (POINTER, "git lfs pull"),
     "pointer.txt": (POINTER, "git lfs pull"),
     "pointer.jsonl.gz": (POINTER, "git lfs pull"),
+    "packed-pointer.txt.gz": (gzip.compress(POINTER), "git lfs pull"),
+    "long-rows.txt": (b"id,text\n" + (b'7,"' + b"word " * 20_000 + b'"\n') * 3, "a table"),
+    "pipes": (table("|"), "a table"),
+    "xab": (LINES[9:], "--format jsonl"),
+    "saved.txt": (b"<!-- saved from a browser -->\n<html>", "HTML"),
     "pretty": (2 * json.dumps({"text": "one"}, indent=2).encode(), "jq -c"),
     "array.txt": (json.dumps([{"text": each} for each in TEXTS]).encode(), "jq -c"),
     "strings": ("".join(json.dumps(each) + "\n" for each in TEXTS).encode(), "not objects"),
@@ -165,10 +171,12 @@ def test_a_corpus_may_mean_its_special_tokens(packed, monkeypatch):
     assert packed("a.txt", b"One story<end>" * 200, "--special-tokens") == ["One story"] * 200
 
 
-def test_a_unigram_model_finds_no_special_token_in_text():
+@pytest.mark.parametrize("document", ["a</s>a", "a\uff1c/s\uff1ea"], ids=["plain", "full width"])
+def test_a_unigram_model_finds_no_special_token_in_text(document):
     words = [("<unk>", 0), ("</s>", 0), *((letter, -3) for letter in "</s>a")]
-    tokenizer = PreTrainedTokenizerFast(tokenizer_object=Tokenizer(models.Unigram(words, 0)), eos_token="</s>")
-    assert list(Encoder(tokenizer).tokens(["a</s>a"])) == [[6, 2, 3, 4, 5, 6, 1]]
+    (unigram := Tokenizer(models.Unigram(words, 0))).normalizer = normalizers.NFKC()
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=unigram, eos_token="</s>")
+    assert list(Encoder(tokenizer).tokens([document])) == [[6, 2, 3, 4, 5, 6, 1]]
 
 
 def test_shards_have_each_sample_of_the_text_once(folder, monkeypatch):

@@ -82,7 +82,8 @@ class Reader:
         if form is Form.JSONL:
             yield from self._texts(path, "line", self._json_rows(lines))
         else:
-            yield from self._texts(path, "row", self._table_rows(path, lines, "\t" if form is Form.TSV else ",;\t"))
+            delimiters = "\t" if form is Form.TSV else forms.DELIMITERS
+            yield from self._texts(path, "row", self._table_rows(path, lines, delimiters))
 
     def _texts(self, path: Path, unit: str, rows: Iterable[tuple[int, object]]) -> Iterator[str]:
         seen, bad, first_bad = 0, 0, ""

@@ -42,9 +42,12 @@ _STRUCTURED = {
     r"""\{\s*['"]|\[\s*([{"]|\[\s*["\d])""": "JSON, but has no object on each line: pass it through `jq -c`, "
     "or `jq -c '.[]'` if it is an array",
     r"WARC/\d": f"a web archive: {_CONVERT}",
-    r"(?i)<(\?xml|!doctype|html|mediawiki|doc)\b": f"HTML or XML: {_CONVERT}",
+    r"(?is)(?><!--.*?-->\s*)*<(\?xml|!doctype|html|mediawiki|doc|error)\b": f"HTML or XML: {_CONVERT}",
     r"\{\\rtf|%PDF-|%!PS": "a typeset document: save it as plain text",
 }
+DELIMITERS = ",;\t|"
+# Bare names make a table, however few or long its rows are.
+_HEADER = re.compile(rf'("?\w*"?[{DELIMITERS}])*"?[^\W\d]\w*"?[{DELIMITERS}]"?[^\W\d]\w*"?\r?\n', re.ASCII)
 _TABLE_ROWS = range(3, 21)  # so many rows of one width make a table
 
 
@@ -63,6 +66,7 @@ def by_name(name: str) -> Form | None:
 def by_start(path: PurePath, named: Form | None, start: str) -> Form:
     """Settles a file whose name leaves doubt. `start` has its first line whole, if that begins like JSON."""
     start = start.lstrip()
+    refuse_pointer(path, start[:POINTER_BYTES].encode())
     if named in (Form.CSV, Form.TSV):
         return named
     if _is_json(start.partition("\n")[0], dict):
@@ -72,7 +76,9 @@ def by_start(path: PurePath, named: Form | None, start: str) -> Form:
         return named
     if found is None and _has_json_lines(start):
         found = f"JSON, but its lines are not objects: {_CONVERT}"
-    if found is None and any(_is_table(start, delimiter) for delimiter in ",;\t"):
+    if found is None and _has_objects_further_on(start):
+        found = "JSON after its first lines: give --format jsonl, which skips those"
+    if found is None and (_HEADER.match(start) or any(_is_table(start, delimiter) for delimiter in DELIMITERS)):
         found = "a table: give --format csv or tsv"
     if found is None and named is None:
         found = f"of no kind that `shard` knows: {_CONVERT}, or name its --format"
@@ -91,6 +97,12 @@ def _is_json(line: str, kind: type | tuple[type, ...]) -> bool:
 def _has_json_lines(start: str) -> bool:
     lines = start.split("\n", _TABLE_ROWS.stop)[:-1]
     return bool(lines) and all(_is_json(line, (str, list)) for line in lines)
+
+
+def _has_objects_further_on(start: str) -> bool:
+    """A file may begin with a comment, or amid a line, as after `split -b`."""
+    lines = start.split("\n", _TABLE_ROWS.stop)[1:-1]
+    return 2 * sum(_is_json(line, dict) for line in lines) > len(lines)
 
 
 def _is_table(start: str, delimiter: str) -> bool:

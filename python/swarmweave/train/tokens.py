@@ -41,9 +41,9 @@ class Encoder:
             contexts = self._encode([piece.before for piece in some])
             for piece, tokens, context in zip(some, encoded, contexts, strict=True):
                 own = tokens[len(context) :]
-                if spelled := self._spelling.findall(piece.text):
-                    self.lookalikes.update(spelled)
-                    own = own if self._means_special_tokens else self._spelled_out(own)
+                self.lookalikes.update(self._spelling.findall(piece.text))
+                if not self._means_special_tokens and not self._special.keys().isdisjoint(own):
+                    own = self._spelled_out(own)
                 yield (own if piece.before else start + own) + end * piece.is_last
 
     def _encode(self, texts: list[str]) -> list[list[int]]:
@@ -51,7 +51,7 @@ class Encoder:
         return list(self.tokenizer(texts, verbose=False, **options)["input_ids"])
 
     def _spelled_out(self, tokens: list[int]) -> list[int]:
-        """A unigram model has its special tokens among its words, and finds them whatever it is told."""
+        """A unigram model has its special tokens among its words, and finds them in any text that it normalises so."""
         letters = {token: list(self._special[token]) for token in self._special.keys() & set(tokens)}
         ids = self.tokenizer.convert_tokens_to_ids
         return [each for token in tokens for each in (ids(letters[token]) if token in letters else [token])]
