@@ -55,7 +55,7 @@ class Callback(lightning.Callback):
         self._batch_size, self._batches, self._count = 0, 0, samples
         self._restored_counts: dict[str, int] = {}
         self._dataset_name = dataset_name
-        self._saved_place: Place | None = None  # the checkpoint's
+        self._saved_place: tuple[Place, int] | None = None  # the checkpoint's
         self._bookmark: Bookmark | None = None
         self._limit: float | None = None  # the trainer's `gradient_clip_val`, while the wrapper has it
 
@@ -66,7 +66,8 @@ class Callback(lightning.Callback):
 
     def on_save_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
         if self._bookmark:
-            saved = {"of": [self._dataset_name, trainer_index()], "place": list(self._bookmark.place)}
+            own, place = [self._dataset_name, trainer_index()], list(self._bookmark.place)
+            saved = {"of": own, "place": place, "steps": self.optimizer.steps}
             checkpoint["loops"]["fit_loop"]["state_dict"][IN_CHECKPOINTS] = saved
 
     def on_load_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
@@ -75,7 +76,7 @@ class Callback(lightning.Callback):
         self._restored_counts = progress["optimizer"]["step"]["total"]
         saved = checkpoint["loops"]["fit_loop"]["state_dict"].get(IN_CHECKPOINTS)
         is_own = saved and saved["of"] == [self._dataset_name, trainer_index()]
-        self._saved_place = Place(*saved["place"]) if is_own else None
+        self._saved_place = (Place(*saved["place"]), saved.get("steps", 0)) if is_own else None
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -113,8 +114,8 @@ class Callback(lightning.Callback):
         self._follow(trainer)
         self._bookmark = None
         if self._dataset_name is not None and streams_of(trainer):
-            first = self._saved_place or Place(trainer.current_epoch)
-            self._bookmark = Bookmark(self.peer, self._dataset_name, self.optimizer, first)
+            first = self._saved_place or (Place(trainer.current_epoch), 0)
+            self._bookmark = Bookmark(self.peer, self._dataset_name, self.optimizer, *first)
             Reader(trainer, self._bookmark, self._size).stand_in()
         else:
             restore_loop(trainer)

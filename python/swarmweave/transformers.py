@@ -131,7 +131,8 @@ class Trainer(transformers.Trainer):
         # A step that is taken again is saved over its old checkpoint, which must not pass for whole meanwhile.
         Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}", WRITTEN_LAST).unlink(missing_ok=True)
         place = self._bookmark.place if self._bookmark else self._first_place
-        self.state.stateful_callbacks[IN_CHECKPOINTS] = place._asdict() | {"of": [self.dataset_name, self._index]}
+        notes = {"of": [self.dataset_name, self._index], "steps": self.create_optimizer().steps}
+        self.state.stateful_callbacks[IN_CHECKPOINTS] = place._asdict() | notes
         super()._save_checkpoint(model, trial)
 
     def create_optimizer(self, *arguments: Any, **settings: Any) -> Wrapper:
@@ -176,7 +177,7 @@ class Trainer(transformers.Trainer):
         return loss
 
     def _init_training_state(self, *arguments: Any, **settings: Any) -> Any:
-        self._first_place, self._counts_rows, self._bookmark = Place(), False, None
+        self._first_place, self._first_steps, self._counts_rows, self._bookmark = Place(), 0, False, None
         epochs, _ = super()._init_training_state(*arguments, **settings)
         self._stream = self._read_stream() if isinstance(self.train_dataset, torch.utils.data.IterableDataset) else None
         # The trainer would skip batches by the swarm's steps. Dealt samples are new, and a stream keeps its own place.
@@ -189,6 +190,7 @@ class Trainer(transformers.Trainer):
         own = [self.dataset_name, self._index]
         self._counts_rows = "epoch" in place and "of" not in place  # as an older release did
         if place.pop("of", own) == own:
+            self._first_steps = place.pop("steps", 0)
             self._first_place = Place(**place)
         super()._load_callback_state()
 
@@ -196,7 +198,8 @@ class Trainer(transformers.Trainer):
         """Goes on from its place, also after `max_steps` batches, where the trainer would begin anew."""
         loader, bookmark, size = self.callback_handler.train_dataloader, None, _samples
         if not self.args.ignore_data_skip:
-            bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
+            optimizer = self.create_optimizer()
+            bookmark = Bookmark(self.peer, self.dataset_name, optimizer, self._first_place, self._first_steps)
             if not (self._counts_rows and bookmark.place == self._first_place):
                 size = functools.partial(_read_for, loader=loader)
         self._bookmark = bookmark

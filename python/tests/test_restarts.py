@@ -826,6 +826,24 @@ def test_a_place_is_that_of_the_steps_in_the_model(tmp_path, committed, shown, b
     assert next(batches) + 1 == goes_on_at
 
 
+@pytest.mark.parametrize("framework", ["Trainer", "Lightning"])
+def test_a_folder_with_no_place_takes_none_that_is_ahead_of_the_run(swarm_of, tmp_path, framework):
+    def go_on(peer, steps, saved_at=None):
+        resume = saved_at and str(tmp_path / "ada" / f"checkpoint-{saved_at}")
+        if framework == "Trainer":
+            return train(peer, tmp_path / peer.dir.name, steps, resume)
+        (trainer := fit(peer, steps, resume=resume)).save_checkpoint(tmp_path / peer.dir.name / f"checkpoint-{steps}")
+        return trainer.model.weight.tolist()
+
+    (_, ada), (_, ben) = swarm_of(None, "ada"), swarm_of(None, "ben")
+    for peer, steps in [(ada, 2), (ada, 6), (ben, 2)]:  # ben's run is as ada's would be after a rewind
+        go_on(peer, steps)
+    (ben.dir / "streams.sqlite").unlink()
+    with pytest.raises(Error, match="earlier checkpoint"):
+        go_on(ben, 8, saved_at=6)
+    assert go_on(ben, 8, saved_at=2) == first(8)
+
+
 def test_lightning_goes_on_from_a_checkpoint_that_is_ahead_of_the_run(swarm_of, tmp_path):
     fit(swarm_of(None, "ada")[1], 5).save_checkpoint(tmp_path / "end.ckpt")
     _, ben = swarm_of(None, "ben")

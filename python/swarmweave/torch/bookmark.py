@@ -67,9 +67,10 @@ class Bookmark:
     """Notes in the peer's folder how far each step has read. A machine's trainers have a folder each.
 
     `place` begins where the steps that are in the model have left it, or at `first` if the folder knows of none.
+    That is from a framework's checkpoint, which was saved after `first_steps` of the run's steps.
     """
 
-    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
+    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place, first_steps: int = 0) -> None:
         status, self._optimizer, self._dataset = peer.status(), optimizer, dataset
         self._path, self._stream = _folder(peer) / FILE, f"{status.id} {dataset}"
         with self._marks() as marks:
@@ -79,8 +80,16 @@ class Bookmark:
             for name, default in [("batches", "0"), ("digest", "''")]:
                 if name not in columns:
                     marks.execute(f"ALTER TABLE marks ADD COLUMN {name} DEFAULT {default}")
-            marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?, ?, ?)", (self._stream, *first))
         step = optimizer.steps
+        if not self._value("SELECT 1 FROM marks WHERE stream = ?"):
+            if first_steps > step and optimizer.next_step > 1:  # a new run may begin from another's export
+                raise Error(
+                    f"the checkpoint's place in the stream is after {first_steps} steps, but the model has only "
+                    f"{step}, as after a rewind, and this peer's folder has no earlier place. The samples between "
+                    "would be left out: resume from an earlier checkpoint, or from none"
+                )
+            with self._marks() as marks:
+                marks.execute("INSERT INTO marks VALUES (?, 0, ?, ?, ?, ?)", (self._stream, *first))
         self.place = self._resumed = self._after(step)
         # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
         # A restarted peer has forgotten its hand-in, and that step may have ended since this trainer caught up.
