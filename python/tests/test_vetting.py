@@ -161,7 +161,19 @@ def chaotic(_, weight, state):
     return state["orbit"]
 
 
+def by_a_difference_of_norms(optimizer, weight, state):
+    """The rate is an estimate of the curvature, which only gradients of unlike sizes bring into play."""
+    (group,) = optimizer.param_groups
+    if weight is group["params"][0]:
+        now = torch.stack([torch.stack([each.norm(), each.grad.norm()]) for each in group["params"]]).norm(dim=0)
+        moved, changed = (now - state.get("norms", now)).tolist()
+        limit = moved / changed + 1e-5 if moved > 0 and changed > 0 else 1
+        state["norms"], group["lr"] = now, min(group["lr"] * 1.01, limit)
+    return weight.grad
+
+
 AMPLIFYING = {
+    "a rate from a difference of norms": by_rule(by_a_difference_of_norms),
     "eigenvectors": by_rule(rotated),
     "chaos": by_rule(chaotic),
     "unseeded noise": by_rule(lambda _, weight, __: weight.grad + torch.randn_like(weight)),

@@ -24,11 +24,13 @@ from .undo import Undo
 
 # The save comes amid the usual periods, as of slow weights or of a basis.
 SAVED_AT, STEPS = 7, 32
-# An attribute that no load brings back may be a count which matters only much later, or never.
+# A count that no load brings back, or a rate that a step sets, may matter only much later, or never.
 LONG_STEPS = 1024
+FEW_VALUES = 1 << 16  # with more, so many steps would hold up every start
 # Of each tensor so many values are compared. A share may differ freely, as where rounding has flipped a sign.
 SAMPLE, FLIPPED_SHARE = 1 << 14, 1e-3
 LASTING, NOISE = 1 / 8, 1 / 32  # the sizes of a gradient's two parts
+SIZES = 4.0  # the largest step's gradient over the smallest's
 # These attributes are saved, or are torch's own notes.
 NOT_HIDDEN = {"state", "param_groups", "defaults", "optimizer", "step", "_opt_called"}
 COUNTS = (int, float, list, dict, itertools.count)  # what a class or a closure may count in
@@ -143,12 +145,21 @@ def _attributes(part: Part) -> str:
 
 def _worst_rounding(fresh: Fresh) -> tuple[str, float, float] | None:
     """Gives a kind of the state that two processors would not agree on, its relative distance and its tolerance."""
-    outcomes = []
+    outcomes, all_rates = [], []
     for is_other in (False, True):
-        _run(part := fresh(), range(STEPS), is_other=is_other)
+        rates: list[float] = []
+        _run(part := fresh(), range(STEPS), is_other=is_other, rates=rates)
         kinds = sketch.kinds(part)
         outcomes.append({kind: torch.cat([*map(_sample, tensors)]) for kind, tensors in kinds.items() if tensors})
+        if len(set(rates)) > len(part.optimizer.param_groups):  # a gap in a rate that a step sets may close again
+            values = sum(weight.numel() for weight in part.parameters().values())
+            _run(fresh(), range(LONG_STEPS if values <= FEW_VALUES else LONG_STEPS // 8), is_other=is_other, rates=rates)
+        all_rates.append(torch.tensor(rates, dtype=torch.float64, device="cpu"))
     excesses = []
+    if len(all_rates[0]) == len(all_rates[1]) > 0:
+        distance = float((all_rates[1] / all_rates[0] - 1).nan_to_num().abs().max())
+        if distance > (tolerance := sketch.tolerance("lr", all_rates, None)):
+            excesses.append(("lr", distance, tolerance))
     for kind, one in outcomes[0].items():
         other = outcomes[1].get(kind, one[:0])
         gaps = (one - other if one.shape == other.shape else one).abs().sort().values
@@ -163,8 +174,11 @@ def _sample(tensor: torch.Tensor) -> torch.Tensor:
     return values[:: len(values) // SAMPLE | 1].to("cpu", copy=True).double()
 
 
-def _run(part: Part, steps: range, *, is_other: bool = False) -> list[bytes]:
-    """Takes those steps, and gives a fingerprint of each. Another processor has other last bits, and other draws."""
+def _run(part: Part, steps: range, *, is_other: bool = False, rates: list[float] | None = None) -> list[bytes]:
+    """Takes those steps, and gives a fingerprint of each. Another processor has other last bits, and other draws.
+
+    `rates` gains each rate that a step has left.
+    """
     outcomes, weights = [], list(part.parameters().values())
     groups = [group for group in part.optimizer.param_groups if group.get("lr") is not None]
     for step in steps:
@@ -172,6 +186,8 @@ def _run(part: Part, steps: range, *, is_other: bool = False) -> list[bytes]:
             with seeded(2 * step + is_other, weights[0].device), _telling_rates(groups):
                 _give_gradients(weights, step, is_other=is_other)
                 part.step_optimizer()
+                if rates is not None:
+                    rates += [float(group.get("lr") or 0) for group in part.optimizer.param_groups]
         with contextlib.suppress(Exception):  # a schedule may be shorter than this
             part.step_scheduler()
         outcomes.append(fingerprint(weights) + twice.settings(part.optimizer))
@@ -181,12 +197,13 @@ def _run(part: Part, steps: range, *, is_other: bool = False) -> list[bytes]:
 def _give_gradients(weights: list[torch.Tensor], step: int, *, is_other: bool) -> None:
     """As in real ones, a lasting direction outweighs the rest, which makes their statistics hard to invert."""
     lasting, draws = torch.Generator().manual_seed(0), torch.Generator().manual_seed(step + 1)
+    scale = SIZES ** torch.rand((), generator=draws, device="cpu")
     for weight in weights:
         direction = torch.ones((), device="cpu")
         for size in weight.shape:
             direction = direction[..., None] * torch.randn(size, generator=lasting, device="cpu")
         noise = torch.randn(weight.shape, generator=draws, device="cpu")
-        gradient = (direction * LASTING + noise * NOISE).to(weight.dtype)
+        gradient = ((direction * LASTING + noise * NOISE) * scale).to(weight.dtype)
         if is_other:
             gradient *= 1 + torch.finfo(weight.dtype).eps * torch.randint_like(gradient, 2)
         weight.grad = torch.empty_like(weight).copy_(gradient)
