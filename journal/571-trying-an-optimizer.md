@@ -38,4 +38,4 @@ A rehearsal took under a second for all but one class, on tensors of 5,120 value
 ## What lost, by argument
 
 - To decline any attribute that a load does not restore. Harmless counts and scratch space would be declined.
-- To rehearse hooks. They know the real model, and would log, and feed a moving average, with false gradients. So a hook's state outside the optimizer is still the script's duty, as the guide says.
+- To rehearse hooks. They know the real model, and would log, and feed a moving average, with false gradients. [602](602-a-users-round.md) checks them in the real updates instead, and declines `ASGD` too.

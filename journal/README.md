@@ -277,3 +277,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)
 - [Trying to break the new step](600-breaking-the-step.md)
 - [Invites that last, and that stay spent](620-invites-that-last.md)
+- [A user's round: hooks, rates, streams and files](602-a-users-round.md)

@@ -24,8 +24,8 @@ def wrap(peer, after_step=lambda step, inner: None):
 
 def once_in_step(when, mishap):
     """The mishap strikes both makings of that update alike, so only other replicas can show it."""
-    due = [mishap] * 2
-    return lambda step, inner: due.pop()(inner) if step == when and due else None
+    due = iter([mishap] * 2)
+    return lambda step, inner: next(due, lambda _: None)(inner) if step == when else None
 
 
 @torch.no_grad()

@@ -51,11 +51,10 @@ def test_with_overlap_a_gradient_on_refused_weights_is_left_out(swarm_of, togeth
     swarm, *peers = swarm_of(None, "ada", "ben", "cai")
 
     def wrap(peer):
-        inner, updates = sgd(model := new_model()), []
+        inner, updates = sgd(model := new_model()), iter(range(1, 9999))
 
         def mishap(*_):
-            updates.append(True)
-            if peer is peers[2] and len(updates) in (4, 5):  # both makings of the fourth
+            if peer is peers[2] and next(updates) in (4, 5):  # both makings of the fourth
                 model.weight.data.mul_(10)
 
         inner.register_step_post_hook(mishap)
@@ -330,14 +329,13 @@ def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swa
     ends, deadline = [], time.monotonic() + 300  # the run ends soon after eve has counted again
 
     def wrap(peer):
-        model, updates = nn.Linear(4, 4, bias=False), []
+        model, updates = nn.Linear(4, 4, bias=False), iter(range(1, 9999))
         model.weight.detach()[0] = 0
         inner = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.99)
         outer = torch.optim.SGD(model.parameters(), lr=0.7)
 
         def mishap(*_):
-            updates.append(True)
-            if peer is peers[2] and len(updates) in (2, 3):  # both makings of the second
+            if peer is peers[2] and next(updates) in (2, 3):  # both makings of the second
                 model.weight.detach()[0] += off_by
 
         outer.register_step_post_hook(mishap)

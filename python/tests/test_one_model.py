@@ -1,6 +1,7 @@
 """Whatever befalls a run, its export is the model that one process makes from the same receipts."""
 
 import itertools
+import queue
 import subprocess
 import sys
 import threading
@@ -101,10 +102,10 @@ def follower(tmp_path, body):
 
 
 class Volunteers:
-    """Trainers that step until the organiser stops the run. One that is `unlucky` has a mishap in its next update."""
+    """Trainers that step until the organiser stops the run. Ada has a mishap for each item of `bad_luck`."""
 
     def __init__(self, swarm, mode):
-        self.swarm, self.mode, self.unlucky, self.threads, self.failures = swarm, mode, [], [], []
+        self.swarm, self.mode, self.bad_luck, self.threads, self.failures = swarm, mode, queue.SimpleQueue(), [], []
 
     def join(self, *names):
         for peer in [self.swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for name in names]:
@@ -113,8 +114,8 @@ class Volunteers:
 
     def _train(self, peer):
         def hook(module):
-            if peer.dir.name in self.unlucky:
-                self.unlucky.remove(peer.dir.name)
+            if peer.dir.name == "ada" and not self.bad_luck.empty():
+                self.bad_luck.get()
                 next(module.parameters()).data[0] += 0.1
 
         try:
@@ -171,7 +172,8 @@ def test_a_joiner_a_mishap_a_dead_archive_and_a_rewind_leave_one_model(tmp_path,
 
         volunteers.join("gil")
         volunteers.until(counts("gil"))
-        volunteers.unlucky += ["ada"] * 2  # in both makings, or she would find it herself
+        for making in range(2):  # in both, or she would find it herself
+            volunteers.bad_luck.put(making)
         while not any(drop.reason == "diverged" for receipt in swarm.receipts() for drop in receipt.dropped):
             volunteers.until(counts(*names))
         volunteers.until(counts("ada"))
@@ -249,11 +251,11 @@ import sys, safetensors.torch, torch, swarmweave.torch
 torch.set_num_threads(1)
 torch.manual_seed(0)
 model = torch.nn.Linear(4, 4)
-inner, mishaps = torch.optim.AdamW(model.parameters()), [int(sys.argv[1])] * 2  # in both makings
+inner, mishaps = torch.optim.AdamW(model.parameters()), iter([int(sys.argv[1])] * 2)  # in both makings
 
 def hook(*_):
-    if inner.state[model.bias]["step"] in mishaps:
-        model.weight.data += mishaps.pop()
+    if inner.state[model.bias]["step"] == int(sys.argv[1]):
+        model.weight.data += next(mishaps, 0)
 
 inner.register_step_post_hook(hook)
 optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.start(port=0, ask_router=False), model, inner)

@@ -2,7 +2,6 @@
 
 import dataclasses
 import io
-import itertools
 
 import pytest
 import safetensors.torch
@@ -122,7 +121,7 @@ def test_a_row_that_no_sketch_can_see_is_replaced(swarm_of, together, within_the
     swarm, *peers = swarm_of(None, "eve", "ada", "ben")
     models = [nn.Linear(256, 256, bias=False).bfloat16() for _ in peers]
     inners = [torch.optim.SGD(model.parameters(), lr=1e-4) for model in models]
-    mishap, updates = once(3, zero_a_row), itertools.count(1)
+    mishap, updates = once(3, zero_a_row), iter(range(1, 9999))
     if within_the_update:
         inners[0].register_step_post_hook(lambda *_: next(updates) in (3, 4) and zero_a_row(models[0]))  # both makings
     optimizers = together(Optimizer, peers, models, inners)

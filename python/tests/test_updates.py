@@ -147,13 +147,12 @@ def test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding(swarm_of
     swarm, *peers = swarm_of(None, "ada", "ben", "eve")
 
     def wrap(peer):
-        model, updates = nn.Linear(4, 4).bfloat16(), []
+        model, updates = nn.Linear(4, 4).bfloat16(), iter(range(1, 9999))
         inner = torch.optim.SGD(model.parameters(), lr=0.003, fused=peer is peers[0])
         warm_up = torch.optim.lr_scheduler.LambdaLR(inner, lambda step: min(step, 1))  # the first changes nothing
 
         def mishap(*_):
-            updates.append(True)
-            if peer is peers[2] and len(updates) in (3, 4):  # both makings of the third
+            if peer is peers[2] and next(updates) in (3, 4):  # both makings of the third
                 inner.zero_grad()
 
         inner.register_step_pre_hook(mishap)

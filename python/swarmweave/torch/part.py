@@ -12,6 +12,7 @@ import torch
 from ..errors import Error
 from ..messages import Json
 from . import arithmetic, beginning, checkpoint, draws, factor, moves, norms, pretrained, rehearsal, setups, ties
+from .carried import Carried
 from .checkpoint import raw_bytes
 from .joined import Optimizers, Schedulers, hooks_of, join, members
 
@@ -85,6 +86,7 @@ class Part:
         self.edition = 0  # the run's, in the last update. Likewise.
         self.inherited: Json = {}  # another edition's settings, which are the saved state's until the next update
         self.needs_hooks_or_draws = False  # whether an update comes out the same again only with those
+        self.carried = Carried()  # by the hooks
         self.overlaps = False  # whether it is a stage of a pipeline with overlap
         self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
         self.is_outer = False  # whether its gradients are the changes of local steps

@@ -7,13 +7,14 @@ import contextlib
 import sys
 import warnings
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
 from . import checkpoint, sketch
+from .carried import Survey
 from .fingerprint import Sums, fingerprint, hashed, sums
 from .joined import hooks_of, members, name_of
 from .part import Part
@@ -25,7 +26,18 @@ BUCKET_VALUES = 1 << 24
 NAMES = "ASGD Adadelta Adafactor Adagrad Adam AdamW Adamax Muon NAdam RAdam RMSprop Rprop SGD"
 PER_TENSOR = {getattr(torch.optim, name, None) for name in NAMES.split()}
 
+CARRYING_HOOK = (
+    "a hook of the optimizer carries something from step to step that changes the update, and that no state saves, "
+    "so a peer that restarts or joins would train another model. Keep it in the optimizer, as in "
+    'optimizer.param_groups[0]["average"], and start the script again'
+)
+
 Bucket = list[torch.Tensor]
+
+
+class Outcome(NamedTuple):
+    states: list[Sums]
+    digest: object
 
 
 def buckets(part: Part) -> list[Bucket]:
@@ -65,6 +77,21 @@ def undo_of_step(part: Part) -> Undo:
     for module in part.module.modules():
         undo.note_entries(module._buffers)
     return undo
+
+
+def _saved(part: Part) -> list[Any]:
+    """All that a load, or the next average, puts right."""
+    weights, optimizers = list(part.weights().values()), members(part.optimizer)
+    tables = [table for each in optimizers for table in (each.state, each.param_groups)]
+    entries = [*part.optimizer.state.values(), *part.optimizer.param_groups]
+    values = [value for entry in entries if isinstance(entry, dict) for value in entry.values()]
+    gradients = [weight.grad for weight in weights if weight.is_leaf]
+    return [*weights, *gradients, *members(part.scheduler), *tables, *entries, *values, *tree_leaves(entries)]
+
+
+def _survey(part: Part) -> Survey:
+    hooks = [hook for table in hooks_of(part.optimizer) for hook in table.values()]
+    return Survey([*hooks, *members(part.optimizer)], _saved(part)) if hooks else Survey([], [])
 
 
 class Twice:
@@ -124,37 +151,53 @@ class Twice:
         """Hooks that only watch are called once, since not all that they do elsewhere can be undone."""
         part, arithmetic = self._part, self._part.arithmetic
         devices = {weight.device for weight in part.parameters().values()}
-        undo = undo_of_step(part)
+        undo, before, undo_draws = undo_of_step(part), _survey(part), note_draws(devices)
 
-        def step() -> None:
+        def step(prepare: Callable[[Survey], None] = lambda _: None) -> Outcome:
+            nonlocal undo_draws
+            undo_draws()
+            undo_draws = note_draws(devices)
             with undo.noting_writes() if part.hooks() else contextlib.nullcontext():
+                prepare(before)
                 plain_step()
+            if part.hooks():
+                part.carried.note(before, _survey(part), undo.written(), _saved(part))
+            return self._outcome()
 
-        def outcome() -> tuple[list[Sums], object]:
-            rest = fingerprint(part.updated_buffers().values()), settings(part.optimizer)
-            states = list(map(sums, state_of(part, self._buckets)))
-            return states, (hashed(states), rest)
-
-        def again() -> bool:
-            first, self._found, self._found_gradients, part.arithmetic = outcome(), [], [], arithmetic
+        def again(prepare: Callable[[Survey], None] = part.carried.put_back) -> Outcome:
+            self._found, self._found_gradients, part.arithmetic = [], [], arithmetic
             self._go_back(undo, self._buckets)
-            step()
-            self._outputs = first[0]
-            return outcome()[1] == first[1]
+            return step(prepare)
 
-        if not part.needs_hooks_or_draws:
+        def differs_after_a_restart() -> bool:
+            try:
+                return again(part.carried.forget).digest != first.digest
+            except Exception:  # the hook misses what it has carried
+                return True
+
+        if part.needs_hooks_or_draws:
+            first = step()
+        else:
             # The step may need its hooks.
             with contextlib.suppress(*([Exception] if part.hooks() else [])), without_hooks(part.optimizer):
                 plain_step()
-        undo_draws = note_draws(devices)
-        if part.needs_hooks_or_draws:
-            step()
-        elif again():
-            return
-        undo_draws()
-        agrees = again()
+            undo_draws, bare = note_draws(devices), self._outcome()
+            self._outputs, first = bare.states, again(lambda _: None)
+            if first.digest == bare.digest:
+                return
+        is_suspect = bool(part.carried) and differs_after_a_restart()
+        self._outputs, agrees = first.states, again().digest == first.digest
+        if is_suspect and agrees:
+            if differs_after_a_restart():  # so it was no mishap
+                raise Error(CARRYING_HOOK)
+            agrees = again().digest == first.digest
         self._numbers_agree &= agrees
         part.needs_hooks_or_draws |= agrees
+
+    def _outcome(self) -> Outcome:
+        rest = fingerprint(self._part.updated_buffers().values()), settings(self._part.optimizer)
+        states = list(map(sums, state_of(self._part, self._buckets)))
+        return Outcome(states, (hashed(states), rest))
 
     def step_scheduler(self) -> None:
         optimizer, outcomes = self._part.optimizer, []

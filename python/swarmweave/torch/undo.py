@@ -40,11 +40,15 @@ class Undo:
             tensor.data.copy_(copy)
 
     def note_entries(self, mapping: dict[Any, Any]) -> None:
-        self._steps.append(functools.partial(_refill, mapping, dict(mapping)))
+        self._steps.append(functools.partial(refill, mapping, dict(mapping)))
 
     def noting_writes(self) -> TorchDispatchMode:
         """Within this, any other tensor is copied before it is written to, as is a moving average of a hook's."""
-        return _Writes(set(map(_storage, _dense(self._tensors))), self._others)
+        return _Writes(set(map(storage, dense(self._tensors))), self._others)
+
+    def written(self) -> list[torch.Tensor]:
+        """Those other tensors, since the last undo."""
+        return [tensor for tensor, _ in self._others]
 
     def _note(self, values: Iterable[Any]) -> None:
         for value in values:
@@ -88,17 +92,17 @@ class _Writes(TorchDispatchMode):
         schema, kwargs = func._schema, kwargs or {}
         given = dict(zip((argument.name for argument in schema.arguments), args, strict=False)) | kwargs
         written = [given.get(a.name) for a in schema.arguments if a.alias_info and a.alias_info.is_write]
-        self._copies += [(t, t.detach().clone()) for t in _dense(written) if _storage(t) not in self._needless]
+        self._copies += [(t, t.detach().clone()) for t in dense(written) if storage(t) not in self._needless]
         result = func(*args, **kwargs)
-        self._needless |= set(map(_storage, _dense(result))) - set(map(_storage, _dense(given)))  # these are new
+        self._needless |= set(map(storage, dense(result))) - set(map(storage, dense(given)))  # these are new
         return result
 
 
-def _dense(values: Any) -> list[torch.Tensor]:
+def dense(values: Any) -> list[torch.Tensor]:
     return [value for value in tree_leaves(values) if torch.is_tensor(value) and value.layout == torch.strided]
 
 
-def _storage(tensor: torch.Tensor) -> int:
+def storage(tensor: torch.Tensor) -> int:
     return tensor.untyped_storage().data_ptr()
 
 
@@ -112,7 +116,7 @@ def _homes(tensors: list[torch.Tensor]) -> dict[torch.device, torch.device]:
     }
 
 
-def _refill(mapping: dict[Any, Any], items: dict[Any, Any]) -> None:
+def refill(mapping: dict[Any, Any], items: dict[Any, Any]) -> None:
     """It is never empty meanwhile, as another thread may look."""
     for key in mapping.keys() - items.keys():
         del mapping[key]
