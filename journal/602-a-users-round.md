@@ -20,7 +20,9 @@ A variable that it rebound made them differ, which was borne after three reloads
 
 All of eleven carrying hooks are refused. Four sound ones give one process's weights to the bit. A hook that only watches costs two walks of what it names, and one that changes the update and keeps a log costs a third making.
 
-**Not seen** is a count inside an object written in C, but `itertools.count`, or inside a generator, and anything in a global hook of torch's. The fault tests now plant their mishaps by such counts. What they do is left to the two makings and the sketches, as any mishap is.
+An iterator cannot be wound back, but for `itertools.count`. A hook that has one is refused once the makings have differed three times, before any such update stands.
+
+**Not seen** is an iterator's or a queue's value that both makings get alike, and anything in a global hook of torch's. The fault tests now plant their mishaps so. A real hook of that kind is left to the sketches and the second computation, which those tests show to find it.
 A moment shows in the second update, so the first step's checkpoint may lack it. It lacks it for every replica.
 
 ## A rate that a step sets

@@ -164,6 +164,16 @@ def test_any_other_gives_the_weights_of_one_process(make):
     assert train(part.module, lambda: update_twice(part)).equal(train(model, optimizer.step))
 
 
+def test_a_hook_that_draws_from_a_generator_is_refused(swarm_of):
+    def decaying(weight):
+        shares = (1 - 1 / number for number in itertools.count(2))
+        return lambda *_: weight.mul_(next(shares))
+
+    model, optimizer = build(decaying)
+    with pytest.raises(swarmweave.Error, match="no state saves"):
+        train(model, Optimizer(swarm_of(None, "ada")[1], model, optimizer).step)
+
+
 def test_the_mended_script_goes_on_with_every_step(swarm_of):
     def mended(weight):
         return lambda optimizer, *_: in_a_table(next(iter(optimizer.state.values())), weight)

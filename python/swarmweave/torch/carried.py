@@ -45,6 +45,7 @@ class Survey:
     def __init__(self, roots: Iterable[Any], saved: Iterable[Any]) -> None:
         self.slots: dict[object, Slot] = {}
         self.versions: list[tuple[torch.Tensor, int]] = []
+        self.has_iterator = False  # which can be neither read nor wound back
         self._seen, self._queue = {id(each): each for each in saved}, list(roots)
         self._names: set[str] = set()
         self._owners: list[Any] = []
@@ -77,6 +78,8 @@ class Survey:
             case torch.Tensor():
                 self.versions += [(each, each._version) for each in dense(value) if not each.is_inference()]
                 self._visit_owner(value)
+            case Iterator() if not hasattr(value, "__dict__"):
+                self.has_iterator = True
             case types.ModuleType():
                 if not _is_librarys(value.__name__):
                     self._visit_owner(value)
@@ -128,6 +131,7 @@ class Carried:
     def __init__(self) -> None:
         self._firsts: dict[object, Slot] = {}
         self._tensors = WeakIdKeyDictionary()
+        self.unlike_makings = 0  # of updates whose hooks have an iterator
         self._written: list[torch.Tensor] = []
 
     def __bool__(self) -> bool:

@@ -26,6 +26,7 @@ BUCKET_VALUES = 1 << 24
 NAMES = "ASGD Adadelta Adafactor Adagrad Adam AdamW Adamax Muon NAdam RAdam RMSprop Rprop SGD"
 PER_TENSOR = {getattr(torch.optim, name, None) for name in NAMES.split()}
 
+MOST_UNLIKE_MAKINGS = 2  # that pass for mishaps, where a hook may be drawing from an iterator
 CARRYING_HOOK = (
     "a hook of the optimizer carries something from step to step that changes the update, and that no state saves, "
     "so a peer that restarts or joins would train another model. Keep it in the optimizer, as in "
@@ -191,6 +192,9 @@ class Twice:
             if differs_after_a_restart():  # so it was no mishap
                 raise Error(CARRYING_HOOK)
             agrees = again().digest == first.digest
+        part.carried.unlike_makings += before.has_iterator and not agrees
+        if part.carried.unlike_makings > MOST_UNLIKE_MAKINGS:
+            raise Error(CARRYING_HOOK)
         self._numbers_agree &= agrees
         part.needs_hooks_or_draws |= agrees
 

@@ -153,7 +153,9 @@ def _worst_rounding(fresh: Fresh) -> tuple[str, float, float] | None:
         outcomes.append({kind: torch.cat([*map(_sample, tensors)]) for kind, tensors in kinds.items() if tensors})
         if len(set(rates)) > len(part.optimizer.param_groups):  # a gap in a rate that a step sets may close again
             values = sum(weight.numel() for weight in part.parameters().values())
-            _run(fresh(), range(LONG_STEPS if values <= FEW_VALUES else LONG_STEPS // 8), is_other=is_other, rates=rates)
+            _run(
+                fresh(), range(LONG_STEPS if values <= FEW_VALUES else LONG_STEPS // 8), is_other=is_other, rates=rates
+            )
         all_rates.append(torch.tensor(rates, dtype=torch.float64, device="cpu"))
     excesses = []
     if len(all_rates[0]) == len(all_rates[1]) > 0:
