@@ -183,7 +183,8 @@ def test_the_mended_script_goes_on_with_every_step(swarm_of):
     with pytest.raises(swarmweave.Error, match="no state saves"):
         train(model, Optimizer(ada, model, optimizer).step)
     model, optimizer = build(mended)
-    assert (wrapped := Optimizer(ada, model, optimizer)).steps == 2
+    wrapped = Optimizer(ada, model, optimizer)
+    assert wrapped.steps == 2
     train(model, wrapped.step)
     restarted, optimizer = build(mended)
     assert Optimizer(ada, restarted, optimizer).steps == 2 + STEPS
