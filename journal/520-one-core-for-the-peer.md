@@ -60,7 +60,7 @@ The simulator now does as the real peer does in each.
 
 The last two rows were bugs of the real peer, which the simulator found within its first hundreds of seeds:
 [leavers could not see each other's saves](bugs/a-lingering-leaver-hides-its-save.md), and [asking kept a leaver for ever](bugs/asking-keeps-a-leaver-for-ever.md).
-Writing the phases in a row showed [a crash](bugs/a-seatless-hand-in-crashes-its-peer.md).
+The sweep found that [a wait for a result outlasted an edition](bugs/a-wait-for-a-result-outlasts-an-edition.md). Writing the phases in a row showed [a crash](bugs/a-seatless-hand-in-crashes-its-peer.md).
 
 That a hand-in with a state is never previewed looks like an accident. It costs the time of an inspection in every step of a real run, and is left for the work on speed.
 
@@ -82,7 +82,28 @@ That a hand-in with a state is never previewed looks like an accident. It costs 
 
 The suite plants the first three in every run.
 
+With a tenth of the seeds that `-plant` takes, 29 of the older plants were tried. 21 were caught. Six were missed as they are on the build before, and one no longer compiled, which is mended.
+"The ledger's record passes for a copy" was missed, and then caught in 8 of 400 seeds, where it was in 13. The rest of `-plant` was not run.
+
 ## Seeds
+
+The same 10,200 seeds from 76000000, all trials, on `44f658b8` and on `5e4ad559`. Other changes lie between those two as well.
+
+| Story | Seeds | Fail before | After |
+| --- | --- | --- | --- |
+| `averaging` | 3,000 | 0 | 3 |
+| `training` | 1,000 | 0 | 0 |
+| `archive`, `states`, `beginning` | 500 each | 2, 1, 0 | 0, 0, 1 |
+| `training --ahead`, `ties`, `guests`, `averaging --target`, `averaging --large` | 500 each | 0 | 0 |
+| `disks`, `lies`, `custody`, `haste` | 200 each | 2, 1, 1, 1 | 1, 0, 0, 0 |
+| `idling`, `overlap`, `training --editions` | 200 each | 0 | 1 each |
+| `ring`, `hitches`; `rogues`, `hangs`, `dips`; `attrition`, `rough` | 200; 100; 50 each | 0 | 0 |
+| All | 10,200 | 8 | 8 |
+
+Before, 190,770 steps committed and 13,761 aborted. After, 191,993 and 14,478. That rise was not traced.
+
+The failure with editions was the peer's, and is fixed. `averaging` 76002689 is of a kind that the copy could not show: a peer is moved after its hand-in, which is withdrawn, and a new leader drops it as if it had restarted.
+That costs it one step, and is not fixed. Two more of `averaging` are in the table below. The other four wait too long for a straggler or for microbatches, as open bugs do.
 
 A seed's swarm and planned faults survive a change to the protocol, and only its later dice move. So `lab sim --retake N` now throws just those anew.
 That tells luck from cause: a pinned seed that failed after the move was retaken on both builds.
@@ -107,9 +128,9 @@ Four seeds were not found in 240 retakes, and two with rough lines not in ten. T
 
 | | Lines before | After | Branches before | After |
 | --- | --- | --- | --- | --- |
-| `internal/peer` | 6,349 | 4,988 | 1,172 | 823 |
-| `internal/peer/core` | | 2,274 | | 389 |
-| `internal/lab/sim` | 10,805 | 10,873 | 2,561 | 2,534 |
+| `internal/peer` | 6,349 | 4,989 | 1,172 | 824 |
+| `internal/peer/core` | | 2,291 | | 394 |
+| `internal/lab/sim` | 10,805 | 10,951 | 2,561 | 2,556 |
 
-`Peer` goes from 60 fields and 93 methods to 34 and 66. I had expected a thousand lines to go, and about as many came: the interfaces, the actions and their comments, and on both sides the code that does them.
+`Peer` goes from 60 fields and 93 methods to 34 and 66. I had expected a thousand lines to go, and about as many came (a few of them from other changes): the interfaces, the actions and their comments, and on both sides the code that does them.
 The simulator's copies were short because they left most of the rules out. A seed takes as much processor time as before: 11.1 s for 200 of `averaging`, from 10.3, and 13.0 s for 20 of `states`, from 14.9.

@@ -634,6 +634,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A trainer that waited for a step's result slept through a new edition](a-wait-for-a-result-outlasts-an-edition.md)
 - [A peer that was stopped stayed for as long as any key asked for one chunk](asking-keeps-a-leaver-for-ever.md)
 - [Trainers that share a busy machine starve each other](spinning-threads-starve-trainers.md)
 - [A rewind did nothing until a volunteer came](a-rewind-waits-for-a-volunteer.md)

@@ -200,7 +200,7 @@ var plantedTrainingBugs = []plantedBug{
 	{"a refused replica does not replay", []edit{
 		{"../checkpoint/replica/replay.go", "if receipt.GetStep() > l.excusedUpTo && refuses(", "if false && refuses("},
 		{"../checkpoint/replica/replay.go", "case gap.Diverged():", "case false:"},
-		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false:"},
+		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false && isShared:"},
 	}},
 }
 
@@ -256,7 +256,7 @@ var plantedLongBugs = []plantedBug{
 		{"member/cache.go", "step > a.keepAfter || ", ""},
 	}},
 	{"a replica that rounds differently never replays", []edit{
-		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false:"},
+		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false && isShared:"},
 	}},
 }
 

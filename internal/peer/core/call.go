@@ -50,6 +50,8 @@ type Request struct {
 	LearningRateFactor float64
 	Idle, Repeats      bool
 	Trainers           int
+
+	skips bool // its trainer waits for a step that may come to need it, or its successor
 }
 
 // A Call is one request of a trainer, on its way through the phases of its route.
@@ -95,7 +97,7 @@ func (h *Holdings) Begin(now time.Time, r Request) *Call {
 	case r.Op == trainer.OpAverage:
 		c.route = averageRoute
 	case r.Op == trainer.OpResult:
-		c.route = resultRoute
+		c.route, c.skips = resultRoute, r.At != nil || c.core.Member.HasRefused(r.Step)
 	case r.Op == trainer.OpPipeline && r.Idle:
 		c.route = idleRoute
 	case r.Op == trainer.OpPipeline:
@@ -189,11 +191,10 @@ func (c *Core) Futility(r Request, h *Holdings) error {
 		return nil
 	}
 	h.noteEdition()
-	switch {
-	case r.Op != trainer.OpAverage && r.Op != trainer.OpPipeline:
-	case r.At != nil && !h.MayCompute(r.Step):
+	switch computes := r.Op == trainer.OpAverage || r.Op == trainer.OpPipeline; {
+	case (computes && r.At != nil || r.skips) && !h.MayCompute(r.Step):
 		return errOtherEdition
-	case s != nil && r.Step >= s.Step && c.BarsOwnScripts(s.Edition) && !h.hasCode: // it gives no recipe, or did before the code was published
+	case computes && s != nil && r.Step >= s.Step && c.BarsOwnScripts(s.Edition) && !h.hasCode: // it gives no recipe, or did before the code was published
 		return Failure(trainer.CodeWrongRecipe, OnlyPublished)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"os/exec"
 	"slices"
 	"strings"
@@ -78,6 +79,34 @@ func TestAHandInOnFirstWeightsWaitsForASeatThoughItsStepWasAborted(t *testing.T)
 	r.Obey(r.now, order)
 	if action := call.Advance(r.now); codeOf(action) != trainer.CodeAborted {
 		t.Errorf("with one it needs %+v", action)
+	}
+}
+
+func TestAWaitForAStepsResultEndsWhenAnEditionComes(t *testing.T) {
+	for name, c := range map[string]struct {
+		state     *pb.Position
+		isRefused bool
+		code      string
+	}{
+		"with a state":          {state: &pb.Position{Step: 1}, code: trainer.CodeStale},
+		"after a refused input": {isRefused: true, code: trainer.CodeStale},
+		"an onlooker's":         {},
+	} {
+		r := newRig()
+		r.Obey(r.now, seat(1, 2))
+		if c.isRefused {
+			r.Member.Refuse(r.now, 2, errors.New("it has a NaN"))
+		}
+		call := r.State.Begin(r.now, Request{Op: trainer.OpResult, Step: 2, Trainer: replica.Trainer{At: c.state}})
+		if action := call.Advance(r.now); action != (Wait{}) {
+			t.Fatalf("%s: at first it needs %+v", name, action)
+		}
+		order := seat(2, 2)
+		order.Schedule.Plan, order.Schedule.Changing = 2, true
+		r.Obey(r.now, order)
+		if action := call.Advance(r.now); codeOf(action) != c.code {
+			t.Errorf("%s: it needs %+v", name, action)
+		}
 	}
 }
 
