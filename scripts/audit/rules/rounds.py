@@ -73,12 +73,11 @@ def is_moved_at(record, name, step):
 
 
 def is_void(record, call, calls):
-    """A move or a new edition voids a hand-in. Its trainer is told so, and hands in again on another state or edition, if it has one."""
+    """A move or a new edition voids a hand-in. Its trainer is told so, and hands in again on another state, stage or edition."""
     if call.get("reply", {}).get("error", {}).get("code") != "stale":
         return False
-    if call["state"] is None and is_moved_at(record, call["name"], call["step"]):
-        return True
-    return any(c.get(of) != call.get(of) for c in calls for of in ("state", "weights", "edition"))
+    bases = ["state", "weights", "edition"] + ["stage"] * is_moved_at(record, call["name"], call["step"])
+    return any(c.get(of) != call.get(of) for c in calls for of in bases)
 
 
 def told_the_truth(record):

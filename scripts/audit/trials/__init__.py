@@ -182,6 +182,7 @@ SWARMS = {
         [training.late_joiners, disks.everything_dies, plans.mayhem],
     ),
     "idling": (Settings(stateful=True, archive=True, stages=2, peers=8, microbatches=24), [resting.slow_uplinks_rest, plans.mayhem]),
+    "sleepless": (Settings(stateful=True, stages=2, peers=8, microbatches=24), [resting.nobody_rests_without_an_archive, plans.mayhem]),
     "unvouched": (Settings(stateful=True, peers=3, coordinators=1), [archive.only_a_wrong_state_is_left]),
     "state": (
         Settings(stateful=True),

@@ -46,6 +46,20 @@ def slow_uplinks_rest(s: Swarm) -> None:
         await_any([sleeper])
 
 
+def nobody_rests_without_an_archive(s: Swarm) -> None:
+    """The workers alone would have the states. So the slow count, and go on when their stage is cut down."""
+    slow = [s.add_peer(up_mbit=1.5) for _ in range(2)]
+    for _ in range(3):
+        s.await_commit(slow)
+        s.await_steps(3)
+    for trainer in [t for t in workers_beside(s, slow[0]) if t is not slow[0]][1:]:
+        trainer.peer.kill()
+    for _ in range(3):
+        await_any(slow[:1])
+    if idling := [plan["version"] for plan in s.record["plan"] if plan.get("idled")]:
+        raise Stuck(f"the plans {idling} have peers rest")
+
+
 def await_any(sleepers: list[Stage]) -> None:
     now = time.time()
     wait_for("a resting peer to wake and count", lambda: any(t.complete_at > now for t in sleepers))
