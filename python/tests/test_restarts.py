@@ -715,6 +715,16 @@ def test_a_restart_gets_past_endless_epochs_that_the_module_has_cut_short(swarm_
     assert "for ever" not in caplog.text  # an error, too, ends the reading
 
 
+def test_a_stream_that_reads_on_through_short_epochs_goes_on_after_its_first(swarm_of, tmp_path):
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for epochs in (1, 3):
+        callbacks = [Callback(ada, samples=lambda _: 1)]
+        trainer = lightning.Trainer(max_epochs=epochs, limit_train_batches=3, callbacks=callbacks, **QUIET)
+        trainer.fit(Module(), Endless(), ckpt_path=file if file.exists() else None)
+        trainer.save_checkpoint(file)
+    assert trainer.model.weight.tolist() == first(9)
+
+
 def test_a_stream_goes_on_though_the_module_has_asked_for_the_number_of_steps(swarm_of, tmp_path):
     class Asking(Module):
         def configure_optimizers(self):

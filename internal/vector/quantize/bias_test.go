@@ -24,6 +24,11 @@ type tally struct{ sum, squares float64 }
 
 func (t *tally) add(x float64) { t.sum, t.squares = t.sum+x, t.squares+x*x }
 
+// unexplained is the size of the mean error, less so many of its standard errors.
+func (t *tally) unexplained(deviations float64) float64 {
+	return (math.Abs(t.sum) - deviations*math.Sqrt(max(0, t.squares-t.sum*t.sum/biasSteps))) / biasSteps
+}
+
 // chance is how likely so many mean errors are to be this far from zero without a bias, by a chi-squared test.
 func chance(tallies []tally) float64 {
 	var statistic float64
@@ -131,17 +136,40 @@ func TestSmallValuesBesideLargeOnesAreUnbiasedAtEveryPrecision(t *testing.T) {
 	}
 }
 
-// Where a chunk's values are all but equal, the step that fits depends a little on their dithers.
-func TestEqualValuesAreOffByLessThanAThousandth(t *testing.T) {
-	truth := large(BlockValues)
-	for _, bits := range lossy {
-		off := 0.0
-		for step := range uint64(biasSteps) {
-			for i, value := range roundTrip(Coding{bits, NewRotation(step)}, truth) {
-				off += float64(value-truth[i]) / biasSteps / biasValues
+func TestLargeValuesAreUnbiasedButForTheirLastBits(t *testing.T) {
+	for _, count := range []int{1, 2, 4} {
+		truth := large(count)
+		for _, bits := range lossy {
+			errors := make([]tally, biasValues/BlockValues*count)
+			for step := range uint64(biasSteps) {
+				decoded := roundTrip(Coding{bits, NewRotation(step)}, truth)
+				for i := range errors {
+					at := i * BlockValues / count
+					errors[i].add(float64(decoded[at]) - float64(truth[at]))
+				}
+			}
+			for i, e := range errors {
+				if unexplained := e.unexplained(6); unexplained > 0x1p-22 {
+					t.Errorf("at %v bits, large value %d of %d a block is off by %g", bits.Nominal(), i, count, unexplained)
+				}
 			}
 		}
-		if math.Abs(off) > 0.001 {
+	}
+}
+
+// Where a chunk's values are all but equal, the step that fits depends a little on their dithers.
+func TestEqualValuesAreOffByNoMoreThanIsDocumented(t *testing.T) {
+	truth := large(BlockValues)
+	for _, bits := range lossy {
+		var errors tally
+		for step := range uint64(biasSteps) {
+			off := 0.0
+			for i, value := range roundTrip(Coding{bits, NewRotation(step)}, truth) {
+				off += float64(value-truth[i]) / biasValues
+			}
+			errors.add(off)
+		}
+		if off := math.Abs(errors.sum) / biasSteps; off > 0.001 || errors.unexplained(3) > 0.0003 {
 			t.Errorf("at %v bits they are off by %g", bits.Nominal(), off)
 		}
 	}
