@@ -155,7 +155,12 @@ func (m *machine) losePower() {
 func (m *machine) rollBack(to time.Duration) {
 	m.files = slices.DeleteFunc(m.files, func(f *file) bool { return f.madeAt > to })
 	for _, f := range m.files {
+		wasRemoved := f.removed
 		f.removed = f.removed && m.w.chance(0.5)
+		isListed := slices.ContainsFunc(m.w.judge.synced, func(c copyOnDisk) bool { return c.file == f })
+		if wasRemoved && !f.removed && f.synced != nil && !f.setAside && !isListed { // it is a copy again
+			m.w.judge.kept(f)
+		}
 	}
 }
 

@@ -91,5 +91,9 @@ func (j *judge) skipsToHelp(r *pb.Receipt) bool {
 	})
 	comes := func(id uint64) bool { return !slices.Contains(w.awake(r.Stage, r.Step), id) }
 	isShort := len(working) < enough || w.isProduction() && newestStep(j.settled(r.Stage)) < newestStep(j.present(r.Stage))
-	return strings.Contains(r.Aborted, "had too few machines") && isShort && slices.ContainsFunc(w.ledger.placed(int(r.Stage), math.MaxInt64), comes)
+	hasWaited := false // as `status` has said, which noteStall judges
+	for key := range j.stalls {
+		hasWaited = hasWaited || key.stage == r.Stage && key.step > j.lastChange(r.Stage)
+	}
+	return strings.Contains(r.Aborted, "had too few machines") && hasWaited && isShort && slices.ContainsFunc(w.ledger.placed(int(r.Stage), math.MaxInt64), comes)
 }

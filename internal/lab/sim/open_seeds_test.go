@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -46,6 +47,19 @@ func TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn(t *testing.T) {
 	const symptom = "no 2 rounds in a row have answered every peer"
 	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
 	wantNoRetakeToShow(t, symptom, 706006308, States.WithTarget(), 36)
+}
+
+// Other stories pass if the organiser has to do that.
+func TestNoEditionMustBeCalledOff(t *testing.T) {
+	t.Parallel()
+	const symptom = "the organiser calls the edition off"
+	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", symptom)
+	for retake := range uint64(100) {
+		var transcript strings.Builder
+		if Run(77000, &transcript, Disks.WithTarget().WithEditions().Retake(retake)); strings.Contains(transcript.String(), symptom) {
+			t.Fatalf("in retake %d, %s", retake, symptom)
+		}
+	}
 }
 
 func TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState(t *testing.T) {

@@ -1,17 +1,20 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
 
 // wantNoRetakeToShow is for an open bug. It begins with the retake that last showed the symptom, and tries others if a change to the
-// protocol has moved that.
+// protocol has moved that. Those may meet other open stalls, but no loss and no wrong answer.
 func wantNoRetakeToShow(t *testing.T, symptom string, seed uint64, story Story, first uint64) {
 	t.Helper()
 	const retakes = 200
+	stalls := []Promise{deadlines, hardEnds, commits, nobodyLeft, nothingTwice, progress, keepComing, keepingPace, lastStepKept}
 	for n := first; n < first+retakes; n++ {
-		if v := Run(seed, nil, story.Retake(n)).Violation; v != nil && strings.Contains(v.String(), symptom) {
+		v := Run(seed, nil, story.Retake(n)).Violation
+		if v != nil && (strings.Contains(v.String(), symptom) || !slices.Contains(stalls, v.Promise)) {
 			t.Fatalf("retake %d fails %v", n, v)
 		}
 	}

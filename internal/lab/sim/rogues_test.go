@@ -36,7 +36,7 @@ func TestADoubledWeightIsSuspendedAndARuinousSignPausesTheRun(t *testing.T) {
 func TestRogueSeeds(t *testing.T) {
 	t.Parallel()
 	for _, story := range []Story{Rogues, Rogues.WithTarget()} {
-		s := runSeeds(t, story, max(7, *seeds/50))
+		s := runSeeds(t, story, max(14, *seeds/25)) // it takes 14 to have every vice
 		t.Logf("%+v in %d seeds", s.RogueTally, s.Seeds)
 		if s.LeftOut == 0 || s.Suspended == 0 || s.Reinstated != s.Suspended {
 			t.Errorf("the guard had little to do: %+v", s.RogueTally)
