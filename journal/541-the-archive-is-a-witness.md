@@ -29,7 +29,7 @@ Only the chosen ones were built.
 
 ## What is impossible
 
-**Claim.** If every coordinator's disk that holds a receipt goes back, no protocol keeps that receipt, and none always keeps its step from being decided again.
+**Claim.** If every coordinator's disk that holds a receipt goes back, no protocol always keeps that receipt, or its step from being decided again.
 
 It assumes five things, of which the first four are what users are promised:
 
@@ -39,10 +39,10 @@ It assumes five things, of which the first four are what users are promised:
 4. After a loss of power, a run goes on unaided once all its coordinators, its archives and the members of its last step are back.
 5. A machine that boots from an image of its whole disk cannot tell that from a boot after the same time without power. It has no counter outside the disk.
 
-Take coordinators A, B and C. At a time T, step 1 has committed with the members V. Then C, V and any archive go offline.
+Take coordinators A, B and C. At a time T, step 1 has committed with the members V, and newcomers N have fetched its state. Then C, V and any archive go offline.
 
-- **First history.** A and B lose power at T. An hour later everybody is back.
-- **Second history.** Images of A and B are made at T. Newcomers N join and commit step 2, which 1, 2 and 3 allow. N leave for good. An hour after T, A and B boot from the images, and everybody else is back.
+- **First history.** A and B lose power at T, and N leave for good. An hour later everybody else is back.
+- **Second history.** Images of A and B are made at T. N commit step 2, which 1, 2 and 3 allow. N leave for good. An hour after T, A and B boot from the images, and everybody else is back.
 
 From then on, every machine that answers has the same disk, memory and clock in both, by 5. In the first, the run must decide step 2, by 4. So it does in the second, where no machine that is left has the first receipt.
 This is [two bad disks](bugs/two-bad-disks.md). Without B and C it is [a lone image](bugs/lone-old-disk-carries-on.md), and a disk that [drops its last writes](bugs/a-lone-log-loses-its-end.md) is such an image.
@@ -53,3 +53,5 @@ A and C then wait, rightly. In the first history nothing was lost, and without s
 `--up-to-date` still listens for 10 s, and any witness stops the run. `--force` says in so many words that it gives up what the witnesses have seen.
 
 So a step is decided again only if all its coordinators' disks go back, or are vouched for wrongly, and no archive saw it, and over half of the old voters return and saw nothing. The run stops when the first witness returns.
+
+[A second reader](603-attacking-the-arguments.md#two-bad-disks) found that both arguments hold, and that the first does not cover receipts which a witness still has.

@@ -58,3 +58,5 @@ Until then the run sees the same in both. In the first it must go on, so it has 
 **To drop every silent member instead** does not help. One that has confirmed its download can lose power, or its disk, before its trainer has read the result, and is then owed it just the same.
 
 Such a member is told `gone`, and is never given other bytes. One with a state gets a later checkpoint, and loses nothing. The argument justifies some bound, and not today's eight results.
+
+[A second reader](603-attacking-the-arguments.md) found that all three hold. The first does not cover wrong weights that are truly sketched, nor the third a keeper's restart.

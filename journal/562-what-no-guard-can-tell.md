@@ -15,6 +15,8 @@ The two histories are equal in all that the guard sees, and it must treat them a
 Both kinds of honest member occur in real training: entries [335](335-a-gradient-counts-whole.md) and [460](460-a-leap-and-its-loss.md) measured them.
 A pipeline's members share their data, so the argument does not cover a flipped sign there. It is only named there too, as a neighbour can flip an honest member's gradients, and a light member's angles are mostly chance.
 
+[A second reader](603-attacking-the-arguments.md#shared-data) found that it holds for members' own data. With shared data, it covers only a fault's first steps.
+
 ## A hearing for a leap, which failed
 
 The guess was that an honest leap shows itself, as its member's loss falls while its gradients count. So a step whose loss was below the leap's mean raised no alarm, and a new low cleared the alarms.

@@ -24,3 +24,5 @@ Computing again does not tell them apart: in A the thread may write again, and i
 
 Version counters would see only writes that go through autograd's own tensors. [A prototype](bugs/an-undone-change-taints-a-pipeline.md) saw one of five usual ways, and refused a sound layer.
 So it is a limit: no other thread of a script may write to the weights while `step` runs.
+
+[A second reader](603-attacking-the-arguments.md) found that the argument holds.

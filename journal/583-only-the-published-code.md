@@ -20,3 +20,5 @@ For every *w*, both give the same recipe, sketch, loss and gradient, bit for bit
 
 A digest of the script's source would tell them apart, but that is what publishing does: own scripts exist to differ in their source, for other kernels, devices or loaders.
 Whether two sources compute the same function is undecidable, and a prototype that compared kernels refused four of five equal pairs. A second computation of the same samples would drop the first assumption, and needs data that all can read.
+
+[A second reader](603-attacking-the-arguments.md) found that the argument holds.

@@ -16,3 +16,5 @@ The step can break the bound, drop A, or abort. An abort does not keep A in an a
 It drops A, because the receipt shows a drop, and nothing would show the noise. It does so only if A's told error is over the bound, or was never told. A lossless run and one with `--target` keep the old sentence whole.
 
 The marked test demanded the impossible. Its successor, on the same script, demands that the step commits with only that member dropped, and named in the receipt. `TestADeadMemberCountsOnlyIfItHasToldItsError` still demands that one with a usual error stays.
+
+[A second reader](603-attacking-the-arguments.md) found that the argument holds.

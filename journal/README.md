@@ -276,5 +276,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)
 - [Trying to break the new step](600-breaking-the-step.md)
+- [Attacking the arguments](603-attacking-the-arguments.md)
+- [Reading the changed tests](604-reading-the-changed-tests.md)
 - [Invites that last, and that stay spent](620-invites-that-last.md)
 - [A user's round: hooks, rates, streams and files](602-a-users-round.md)

@@ -5,6 +5,10 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [Two peers on one computer pass for two machines](two-peers-on-one-computer-pass-for-two.md)
+- [Receipts that old disks have lost are not taken back from witnesses](witnesses-give-no-receipts-back.md)
+- [A lone replica's gradients count for 400 steps before a second machine checks its weights](a-lone-replicas-gradients-wait-for-no-sketch.md)
+- [A flipped sign in a pipeline counts until it is revoked](a-pipelines-flipped-sign-counts.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)

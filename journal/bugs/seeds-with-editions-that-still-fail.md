@@ -12,4 +12,8 @@
 
 **To try.** Have a receipt say that its members named a state.
 
-**Test.** `TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState` is expected to fail.
+**Halts that are held.** Other storms pass only as the simulated organiser calls the edition off. Without that, `states --editions --trial` 77036, 77057 and 77096 and `ties --editions --trial` 77098 stand still for good, of 360 stories.
+In each a stage is down to one trainer, which is a newcomer or disputed, so nobody can settle the halt's checkpoint.
+`states --editions --trial` 77031 stands still even so: both trainers of a stage get step 1 wrong, and the halt follows before it has any checkpoint. That was not traced further.
+
+**Tests.** `TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState` and `TestNoEditionMustBeCalledOff` are expected to fail.

@@ -17,7 +17,6 @@
 | `states` 960000652, `disks --heavy` 970002601 | A pipeline's microbatches go on past their limit of 30 s. | Not traced. |
 | `states --heavy` 960002379 | A round is undecided after 24 s, with a hard end of 20 s. | Not traced. |
 | `custody` 960001089, `custody --heavy` 980001261 | A peer that has left is given a slice as an attendant. | Not traced. |
-| `custody --target` 960005518 | The archive is said to delete its only file of a step. | It drops a second file of that state, and keeps the first. The judge does not count the one that an old disk has brought back. |
 
 These failed earlier, and now pass with no fix that is known to be theirs, so their causes may remain: `states --heavy` 704000323 (two differ, and neither can replay)
 and 610022117 (the judge takes a large state's interval for a small one's);
@@ -28,7 +27,7 @@ Two more were traced at their old commits:
 - `states --heavy` 714001481 committed with one copy after all lost power. It fails at the parent of `283d83a3` and passes at it, which is [its fix](a-waking-member-lets-one-disk-commit.md).
 - `states --heavy --target` 714003154 fails at `c080e2a8`. Of three members of step 1, one was moved before it had saved, and one was a forger that the organiser revoked. After 30 s the third's true state was written as one machine's, and not settled. The mover had loaded another stage's state, and had none to give. That can still happen, and [a production run exports no such file](../550-two-machines.md).
 
-The table's seeds replay on `009f696a`, and have [since moved](../520-one-core-for-the-peer.md#seeds). No retake that was tried shows 970004130 or 960005518, so those have no test.
+The table's seeds replay on `009f696a`, and have [since moved](../520-one-core-for-the-peer.md#seeds). No retake that was tried shows 970004130, so it has no test. `custody --target` 960005518 was [the judge's error](../604-reading-the-changed-tests.md#the-archive-that-seemed-to-delete-a-state), which is mended.
 `overlap` 76000025 is one more whose microbatches go on past their limit: after a worker's death and three takeovers, the dealer waits for over 90 s.
 
 **Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep`, `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` and each case of `TestOtherSeedsWithStates` are expected to fail.

@@ -125,11 +125,10 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
-| [Three coordinators wait only 10 s for witnesses if one of them was up a minute ago](../bugs/three-trust-a-young-disk.md) | `TestThreeYoungImagesWaitForMostOfEachStage` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
-| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain` |
+| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState`, `TestNoEditionMustBeCalledOff` |
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
 | [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | no test |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
@@ -138,3 +137,7 @@ The proofs and later finds that are not fixed.
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
+| [Two peers on one computer pass for two machines](../bugs/two-peers-on-one-computer-pass-for-two.md) | no test |
+| [Receipts that old disks have lost are not taken back from witnesses](../bugs/witnesses-give-no-receipts-back.md) | no test |
+| [A lone replica's gradients count for 400 steps before a second machine checks its weights](../bugs/a-lone-replicas-gradients-wait-for-no-sketch.md) | no test |
+| [A flipped sign in a pipeline counts until it is revoked](../bugs/a-pipelines-flipped-sign-counts.md) | no test |

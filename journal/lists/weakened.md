@@ -35,3 +35,20 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | W45 | Restored: the suite runs eight short swarms of the audit, and thirteen planted bugs. |
 | W46 | Restored: `scripts/test` names every skipped test at its end. |
 | W47 | Restored: the search has a scope with a refinement for noise, and a large one with a fault too. The guard has no ceilings now. |
+
+## Loosened between `15125bd6` and `009f696a`
+
+A model that wrote none of these changes checked each reason.
+
+| | What was loosened | State |
+| --- | --- | --- |
+| 1 | Three disks became all that can keep a result by the deadline. | [The old check was wrong](../550-two-machines.md#three-disks-and-the-check-that-was-loosened): it counted members, so dropping them met it. Production now has a floor of two, which no fault excuses. A trial has none. |
+| 2 | The first promise gained an exception for `--noise`. | [The old sentence was false](../585-a-safe-member-and-the-noise.md) beside that bound. |
+| 3 | The third promise gained waits past the deadline, a pause, and skipped steps. | **Put back in part.** A lone peer's skipped steps are no exception any more, but [an open bug](../bugs/lagging-stage-skips-steps.md), whose marked test allows none. The waits for parts, downloads and the archive were in the protocol of `15125bd6`, and the hard end has not moved. The wait for a third disk replaced the drop of a sound member. [The pause](../366-a-respite-for-joiners.md) is between rounds, the judge bounds it, and without it fast joiners never got in. |
+| 4 | A marked test that a round ends soon after its deadline now demands that it goes on. | The old test was wrong. It could pass only by an abort, or by dropping a sound member for others' deaths, and the promise of `15125bd6` gives such a member its time back. The promised bound is the hard end, which is asserted. |
+| 5 | A flipped sign is no longer suspended. | The old rule [suspended honest data](../562-what-no-guard-can-tell.md#three-checks-that-had-been-loosened), as any must. In a pipeline [that is not proved](../603-attacking-the-arguments.md#shared-data), and it is open. |
+| 6 | A slip from the first step is not caught, and leaps tell a loss. | Put back in a pipeline. Elsewhere the old check was wrong for the same reason, and the run must pause. |
+| 7 | False sums may cost a retry in every step. | The old bound was met by letting false means commit. The retries are [an open stall](../bugs/a-liar-can-bias-or-stop-a-stage.md). |
+| 8 | The real job has more rounds, aborts, random placement and equal slices. | [Placement and slices are put back](../512-the-bad-volunteers-test.md). The old run avoided aborts by a wrong gradient, and the harm is bounded as before. |
+| 9 | The simulated organiser calls stuck editions off. | **An open stall.** Without that, [4 more of 360 stories stand still](../bugs/seeds-with-editions-that-still-fail.md). `TestNoEditionMustBeCalledOff` is marked, at the old strictness. |
+| 10 | The audit's `is_void` gained an excuse, and `idling` an archive. | **Both are put back.** The old rule had 8 complaints in 1,029 commits of `guests` and `guests-apart`, each of a peer that the plan had moved at that step. Trainers now name their stage, so a `stale` hand-in is again void only if the next rests on something else, and the plan must bear a move out. `sleepless` has the old settings of `idling`, in which [nobody may rest](../bugs/resting-peers-keep-no-copy.md), and passes. |
