@@ -40,6 +40,7 @@ New tests were not read. [The ten checks that were loosened earlier](lists/weake
 | Tests of whole bits' encoder | It is deleted. Rates have tests of their noise and corrections, and stored results of their decoding. |
 | The lab's judge | It holds a member to the hand-in that counted, and no longer to its first. It also refuses too many microbatches, and a fault that found nobody. |
 | Seven mishaps in hooks count by an iterator or a queue | A hook that depends on a list which it changes is refused now. The peers, the updates and the sizes are the same. |
+| A key that returns after a restore | It now keeps the invites by a flag, as by default they end. A test that was marked has the default. |
 | The audit is a trial by default | That is what it was. Production adds a rule, with a planted lie. |
 | The simulator's judge in production | Its longer waits and its excuses for an export apply only there. |
 
