@@ -30,6 +30,7 @@ A moment shows in the second update, so the first step's checkpoint may lack it.
 [The rehearsal](571-trying-an-optimizer.md) passed pytorch-optimizer's `ASGD`, whose rate is a difference of weights' norms over one of gradients' norms. Its gradients all had one size, so that rule never came into play.
 Their size now varies fourfold. **Wrong guess:** that this would do. The gap between two processors' rates opens and closes, and was shut at step 32. So such a rate is compared in every step.
 Over 128 steps that declined 9 of 12 small models, and over 1,024 all of 24. Large tensors get the shorter run. Of the package's other classes, none changed its verdict at 128 steps.
+The new gradients declined transformers' `Adafactor` in bfloat16, whose float32 `RMS` differed by a sixtieth of the last bit that had been changed. What differs by less than that bit now passes.
 
 ## A checkpoint ahead of a rewind
 

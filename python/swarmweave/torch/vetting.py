@@ -153,9 +153,8 @@ def _worst_rounding(fresh: Fresh) -> tuple[str, float, float] | None:
         outcomes.append({kind: torch.cat([*map(_sample, tensors)]) for kind, tensors in kinds.items() if tensors})
         if len(set(rates)) > len(part.optimizer.param_groups):  # a gap in a rate that a step sets may close again
             values = sum(weight.numel() for weight in part.parameters().values())
-            _run(
-                fresh(), range(LONG_STEPS if values <= FEW_VALUES else LONG_STEPS // 8), is_other=is_other, rates=rates
-            )
+            steps = LONG_STEPS if values <= FEW_VALUES else LONG_STEPS // 8
+            _run(fresh(), range(steps), is_other=is_other, rates=rates)
         all_rates.append(torch.tensor(rates, dtype=torch.float64, device="cpu"))
     excesses = []
     if len(all_rates[0]) == len(all_rates[1]) > 0:
@@ -168,7 +167,10 @@ def _worst_rounding(fresh: Fresh) -> tuple[str, float, float] | None:
         distance = float(gaps[: len(gaps) - int(FLIPPED_SHARE * len(gaps))].norm() / one.norm())
         if distance > (tolerance := sketch.tolerance(kind, kinds.get(kind, [one]), part.arithmetic)):
             excesses.append((kind, distance, tolerance))
-    return max(excesses, key=lambda excess: excess[1] / excess[2], default=None)
+    # A last bit of 16 is itself beyond float32's tolerance, and what differs by less has not been amplified.
+    last_bit = max((torch.finfo(weight.dtype).eps for weight in part.parameters().values()), default=0)
+    amplified = [excess for excess in excesses if excess[1] > last_bit]
+    return max(amplified, key=lambda excess: excess[1] / excess[2], default=None)
 
 
 def _sample(tensor: torch.Tensor) -> torch.Tensor:
