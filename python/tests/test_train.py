@@ -18,7 +18,14 @@ SETTINGS = 'model = "model"\ndata = "tokens"\nsteps = 12\nlearning_rate = 1e-2\n
 
 
 @pytest.fixture
-def folder(tmp_path, monkeypatch):
+def waits(monkeypatch):
+    """Notes the waits for a server, and skips them."""
+    monkeypatch.setattr(sources, "time", types.SimpleNamespace(sleep=(waits := []).append))
+    return waits
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch, waits):
     monkeypatch.setattr(shards, "SHARD_SAMPLES", 1001)
     tiny.save_model(tmp_path / "model")
     tiny.save_text(tmp_path / "text.jsonl")
@@ -62,9 +69,8 @@ def test_the_rate_warms_up_and_decays():
 
 
 @pytest.mark.parametrize("header", [("RateLimit", '"resolvers";r=0;t=299'), ("Retry-After", "299")])
-def test_a_rate_limit_is_waited_out(tmp_path, monkeypatch, header):
+def test_a_rate_limit_is_waited_out(tmp_path, waits, header):
     (tmp_path / "file").write_text("content")
-    monkeypatch.setattr(sources, "time", types.SimpleNamespace(sleep=(waits := []).append), raising=False)
 
     class Limited(http.server.SimpleHTTPRequestHandler):
         def do_GET(self):
@@ -75,7 +81,7 @@ def test_a_rate_limit_is_waited_out(tmp_path, monkeypatch, header):
             self.end_headers()
 
     with serving.Server(partial(Limited, directory=tmp_path)) as server:
-        assert (sources.at(server.url).read("file"), waits) == (b"content", [300] * 10)
+        assert (sources.at(server.url).read("file", bytes), waits) == (b"content", [300] * 10)
 
 
 @pytest.mark.parametrize("proxy", ["socks5://ada:secret@127.0.0.1:1", "http://ada:secret@127.0.0.1:port"])
@@ -112,6 +118,53 @@ def test_a_damaged_shard_is_refused(folder, damage):
                 shards.Data(f"{place}/tokens").training.take([0, 2001])
     with pytest.raises(SystemExit, match="is damaged"):
         main(["check", str(folder / "train.toml")])
+
+
+PAGE = b"<html>The origin is away</html>"
+
+
+def answer(status, body=PAGE, length=None, header=""):
+    return b"HTTP/1.1 %d Odd\r\n%sContent-Length: %d\r\n\r\n%s" % (status, header.encode(), length or len(body), body)
+
+
+# With each, the seconds for which it lasts. The same wrong sample for long is a damaged shard.
+MISHAPS = {
+    **{str(status): (answer(status), 600) for status in (200, 403, 404, 408, 500, 501, 503, 522, 530)},
+    "reset": (b"", 600),
+    "no HTTP": (b"\x16\x03\x01 what\r\n", 600),
+    "cut off": (answer(206, length=448), 600),
+    "another range": (answer(206, bytes(448), header="Content-Range: bytes 0-447/9999\r\n"), 600),
+    "bad gzip": (answer(206, header="Content-Encoding: gzip\r\n"), 600),
+    "a loop": (answer(302, header="Location: /tokens/again\r\n"), 600),
+    "short": (answer(206), 20),
+    "wrong bytes": (answer(206, bytes(448)), 20),
+    "416": (answer(416), 20),
+}
+
+
+def test_a_trainer_outlasts_what_a_cdn_does(folder, waits):
+    local = shards.Data(str(folder / "tokens"))
+
+    class Flaky(serving.Ranges):
+        def do_GET(self):
+            if sum(waits) >= lasts_s:
+                return super().do_GET()
+            self.wfile.write(mishap)
+            self.close_connection = True
+
+    with serving.Server(partial(Flaky, directory=folder)) as server:
+        for name, (mishap, seconds) in MISHAPS.items():  # noqa: B007
+            waits.clear()
+            lasts_s = 10
+            data = shards.Data(f"{server.url}/tokens", local.index.digest())
+            data.training.take([0])
+            waits.clear()
+            lasts_s = seconds
+            assert np.array_equal(data.training.take([7]), local.training.take([7])), name
+        waits.clear()
+        mishap, lasts_s = answer(522), 10_000
+        with pytest.raises(swarmweave.Error, match="the server says 522"):
+            data.training.take([7])
 
 
 def test_other_data_than_the_settings_pin_is_refused(folder):

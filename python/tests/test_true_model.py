@@ -1,6 +1,7 @@
 """The model that a run begins with is the one that was named, and an export is the one that was trained."""
 
 import contextlib
+import hashlib
 import http.server
 import json
 import os
@@ -14,13 +15,14 @@ import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from test_train import waits  # noqa: F401
 from transformers import AutoModelForCausalLM
 
 import families
 import swarmweave
 from life import serving, tiny
-from swarmweave.torch import Optimizer, Stage, sample_at
-from swarmweave.train import loops, organiser, settings, trial
+from swarmweave.torch import Optimizer, Stage, causal_lm, sample_at
+from swarmweave.train import hollow, loops, organiser, settings, trial
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
 
@@ -138,7 +140,7 @@ def test_a_first_model_that_is_not_pretrained_is_evaluated_as_trainers_build_it(
     assert organiser.evaluate(job, None) == pytest.approx(wanted, abs=1e-5)
 
 
-def test_init_pins_data_that_a_server_could_replace(tmp_path):
+def test_init_pins_data_that_a_server_could_replace(tmp_path, waits):  # noqa: F811
     with serving.Server(partial(serving.Ranges, directory=tmp_path)) as server:
         job_of(tmp_path, small("llama"), data=f"{server.url}/tokens")
         assert init(tmp_path) == 0
@@ -173,6 +175,75 @@ def test_only_a_hub_that_says_so_has_no_generation_config(tmp_path, status, endi
         env |= {"HF_ENDPOINT": server.url, "HF_HOME": str(tmp_path)}
         done = subprocess.run([sys.executable, "-c", code], env=env, capture_output=True, text=True)
     assert ending in (done.stderr + done.stdout).splitlines()[-1]
+
+
+def test_a_volunteer_needs_no_hub(tmp_path):
+    class Hub(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            file = tmp_path / "model" / self.path.rpartition("/")[2]
+            about = [] if "/tree/" in self.path else {"id": "ada/gated", "sha": "c" * 40}
+            body = file.read_bytes() if file.is_file() else json.dumps(about).encode()
+            self.send_response(200 if file.is_file() or "/api/models/" in self.path else 404)
+            self.send_header("Content-Length", len(body))
+            self.send_header("ETag", hashlib.sha1(body).hexdigest())
+            self.send_header("X-Repo-Commit", "c" * 40)
+            self.send_header("X-Error-Code", "" if file.is_file() else "EntryNotFound")
+            self.end_headers()
+            self.wfile.write(body * (self.command == "GET"))
+
+        do_HEAD = do_GET
+
+    wanted = job_of(tmp_path, small("llama"), pretrained=False)
+    (file := tmp_path / "train.toml").write_text(file.read_text().replace('"model"', '"ada/gated"'))
+    with serving.Server(Hub) as server:
+        env = {name: value for name, value in os.environ.items() if not re.search("^HF_|_proxy$", name, re.I)}
+        env |= {"HF_ENDPOINT": server.url, "HF_HOME": str(tmp_path / "cache")}
+        flags = [f"--dir={tmp_path}/run", "--address=127.0.0.1:7300"]
+        subprocess.run([sys.executable, "-m", "swarmweave.train", "init", file, *flags], env=env, check=True)
+    assert settings.read(file).saved_config  # or what follows would ask the real hub
+    job = Job(settings.read(file))
+    assert job.agreed == wanted.agreed
+    torch.testing.assert_close(*(each.build(0, CPU).weights() for each in (job, wanted)), rtol=0, atol=0)
+    file.write_text(file.read_text().replace("c" * 40, "d" * 40))
+    assert not settings.read(file).saved_config
+
+
+@pytest.mark.parametrize(
+    ("family", "more"),
+    [
+        ("llama", {"tie_word_embeddings": True, "pad_token_id": 1}),
+        ("gpt2", {"hidden_size": 34, "head_dim": 17}),
+        ("mixtral", {}),
+        ("modernbert-decoder", {"pad_token_id": 1}),  # it draws outliers again
+    ],
+)
+def test_a_stage_built_alone_has_the_whole_models_weights(tmp_path, monkeypatch, family, more):
+    monkeypatch.setattr(hollow, "LEAST_VALUES", 64)
+    monkeypatch.setattr(hollow, "PIECE", 256)
+    job = job_of(tmp_path, small(family, num_hidden_layers=4, **more), stages=3, seed=5)
+    for stage in range(3):
+        built, wanted = job.build(stage, CPU).module, causal_lm.cut(job.new_model(), stage, 3)
+        for tensors in (torch.nn.Module.named_parameters, torch.nn.Module.named_buffers):
+            torch.testing.assert_close(dict(tensors(built)), dict(tensors(wanted)), rtol=0, atol=0)
+
+
+PEAK = """
+import pathlib, sys, torch, transformers
+from swarmweave.train import job, settings
+def peak(): return int(pathlib.Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
+job = job.Job(settings.read(pathlib.Path(sys.argv[1])))
+job.optimize(job.outline())
+before, stage = peak(), job.build(2, torch.device("cpu")).module
+print((peak() - before) / sum(weight.nbytes for weight in stage.parameters()))
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+def test_a_stage_is_built_in_twice_its_own_memory(tmp_path):
+    job_of(tmp_path, small("llama", tie_word_embeddings=True), stages=4)
+    edit_config(tmp_path, hidden_size=1024, intermediate_size=4096, num_hidden_layers=6, vocab_size=100_000)
+    env = os.environ | {"OMP_NUM_THREADS": "1"}
+    assert float(subprocess.check_output([sys.executable, "-c", PEAK, tmp_path / "train.toml"], env=env)) < 2
 
 
 def wrap(peer, job, agreed=None):

@@ -1,6 +1,7 @@
 """What each command does. Importing this takes seconds, as it brings torch and transformers."""
 
 import argparse
+import dataclasses
 import sys
 import tempfile
 from pathlib import Path
@@ -47,7 +48,8 @@ def check(flags: argparse.Namespace) -> None:
 
 
 def init(flags: argparse.Namespace) -> None:
-    sys.exit(organiser.create(Job(flags.settings), flags.file, flags.flags))
+    job = Job(dataclasses.replace(flags.settings, saved_config=""))  # a branch may have moved since an earlier run
+    sys.exit(organiser.create(job, flags.file, flags.flags))
 
 
 def run(flags: argparse.Namespace) -> None:

@@ -1,6 +1,7 @@
 """What the settings make: a model, its optimizer and its data. Nothing here knows of a peer."""
 
 import copy
+import functools
 import itertools
 from collections.abc import Iterable
 from typing import Any, cast
@@ -11,7 +12,7 @@ from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTra
 from ..errors import Error
 from ..torch import Part, causal_lm, sample_at
 from ..torch.activations import Codec
-from . import text
+from . import hollow, text
 from .model import exported_config, fetch, fingerprint, generation_config
 from .settings import Settings
 from .shards import Data, Tokens
@@ -20,7 +21,8 @@ from .shards import Data, Tokens
 class Job:
     def __init__(self, settings: Settings) -> None:
         self.settings, self.data = settings, Data(settings.data, settings.data_sha256)
-        self.config = self.fetch(AutoConfig)
+        described_in = settings.saved_config or settings.model
+        self.config = fetch(AutoConfig, described_in, revision=settings.revision)
         self.codec = cast(Codec, None if settings.codec == "none" else settings.codec)
         index, limits = self.data.index, self.config.get_text_config()
         self.vocabulary: int = limits.vocab_size
@@ -32,7 +34,7 @@ class Job:
         rows = "fixed.rows" if settings.stages > 1 else "rows"
         # What all trainers must agree on, beside what any recipe has.
         self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
-        written, _ = PreTrainedConfig.get_config_dict(settings.model, revision=settings.revision)
+        written, _ = PreTrainedConfig.get_config_dict(described_in, revision=settings.revision)
         self.identity = {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
         self.agreed |= self.identity
 
@@ -84,8 +86,8 @@ class Job:
 
     def build(self, stage: int, device: torch.device) -> Part:
         """Its weights count only if the run has none."""
-        model = self.new_model()
-        module = causal_lm.cut(model, stage, self.settings.stages) if self.settings.stages > 1 else model
+        cut = functools.partial(causal_lm.cut, stage=stage, stages=self.settings.stages)
+        module = hollow.stage_of(self.new_model, cut) if self.settings.stages > 1 else self.new_model()
         part = Part(module.to(device), *self.optimize(module))
         part.settings = dict(self.agreed)
         return part

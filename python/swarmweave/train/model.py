@@ -26,9 +26,9 @@ def first_line(error: Exception) -> str:
     return str(error).strip().partition("\n")[0] or repr(error)
 
 
-def commit_of(name: str, revision: str) -> str:
-    """The hub's cache names a folder after each commit."""
-    return Path(hf_hub_download(name, "config.json", revision=revision)).parent.name
+def hubs_config(name: str, revision: str) -> Path:
+    """Gives the file in the hub's cache, whose folder is named after the commit."""
+    return Path(hf_hub_download(name, "config.json", revision=revision))
 
 
 def fingerprint(written: dict[str, Any]) -> str:

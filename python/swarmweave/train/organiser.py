@@ -16,7 +16,7 @@ from ..errors import Error
 from ..torch import activation_bytes, causal_lm
 from . import settings, trial
 from .job import Job, best_device
-from .model import commit_of
+from .model import hubs_config
 
 EVALUATION = "evaluation.json"  # the archive reads it
 MOST_ACTIVATION_BYTES = 10**9  # that a run takes
@@ -41,6 +41,8 @@ def create(job: Job, file: Path, flags: Sequence[str]) -> int:
             own += [f"--{name}={value}" for name, value in _pipeline_flags(job).items()]
         if pins := _pins(job):
             settings.pin(file, pins)
+        if "revision" in pins:
+            _save_config(job, file)
         return subprocess.run([daemon.binary(), "init", "--unit=tokens", *own, *flags]).returncode
 
 
@@ -56,13 +58,24 @@ def _pins(job: Job) -> dict[str, str]:
     if "://" in job.settings.data and not job.settings.data_sha256:
         pins["pinned_data"] = f"{settings.url_mark(job.settings.data)}:{job.data.index.digest()}"
     if not Path(job.settings.model).is_dir():
-        pins["revision"] = commit_of(job.settings.model, job.settings.revision)
+        pins["revision"] = hubs_config(job.settings.model, job.settings.revision).parent.name
     return pins
 
 
+def _save_config(job: Job, file: Path) -> None:
+    config = hubs_config(job.settings.model, job.settings.revision)
+    saved = settings.config_beside(file, settings.read(file))  # which has the pinned revision
+    if saved.is_file() and saved.read_bytes() == config.read_bytes():
+        return
+    try:
+        saved.write_bytes(config.read_bytes())
+    except OSError as error:
+        raise Error(f"cannot write {saved} ({error.strerror}): copy {config} there yourself") from error
+
+
 def _pipeline_flags(job: Job) -> dict[str, int]:
-    with torch.no_grad():
-        activation = job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)})
+    with torch.no_grad():  # here the cut is tried on the whole model, which no volunteer has
+        activation = causal_lm.cut(job.new_model(), 0, job.settings.stages)({"input_ids": job.microbatch(0)})
     return {
         "stages": job.settings.stages,
         "microbatches": job.settings.microbatches,

@@ -73,6 +73,7 @@ class Settings:
     # These two are off by default, as they are in `Stage`, which says what each gains and when to set it.
     codec: Annotated[str, _one_of("none", "bfloat16", "int8", "compact")] = "none"
     overlap: Annotated[bool, SWITCH] = False
+    saved_config: str = ""  # no setting, but the file that `init` has left beside them, if it is there
 
     def rate_share(self, updates: int) -> float:
         """The share of the learning rate for the step that follows so many."""
@@ -102,9 +103,15 @@ def read(path: Path) -> Settings:
     return dataclasses.replace(
         settings,
         data_sha256=settings.data_sha256 or (digest if place == url_mark(settings.data) else ""),
+        saved_config=str(saved) if (saved := config_beside(path, settings)).is_file() else "",
         model=str(model) if model.is_dir() else settings.model,
         data=settings.data if "://" in settings.data else str(data),
     )
+
+
+def config_beside(path: Path, settings: Settings) -> Path:
+    """Where `init` keeps a hub model's configuration, so that no volunteer needs the hub or a token for it."""
+    return path.absolute().with_name(f"config-{url_mark(f'{settings.model}@{settings.revision}')}.json")
 
 
 def url_mark(url: str) -> str:
@@ -126,7 +133,7 @@ def pin(path: Path, values: Mapping[str, str]) -> None:
 
 
 def _parse(given: dict[str, Any]) -> Settings:
-    kinds = get_type_hints(Settings, include_extras=True)
+    kinds = {name: kind for name, kind in get_type_hints(Settings, include_extras=True).items() if kind is not str}
     for name, value in given.items():
         if isinstance(value, dict):
             raise Error(f"the settings have no sections, such as [{name}]: put each on a plain line")

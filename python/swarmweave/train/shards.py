@@ -5,11 +5,13 @@ shard's Merkle tree. The index has every tree's root, so its own digest vouches 
 """
 
 import bisect
+import functools
 import hashlib
 import itertools
 import json
+import threading
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any, Self
@@ -18,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import Error
+from ..peer import in_background
 from . import sources
 
 INDEX, FORMAT = "index.json", "swarmweave-tokens-1"
@@ -79,16 +82,19 @@ class Data:
 
     def __init__(self, place: str, digest: str = "") -> None:
         source = sources.at(place)
-        try:
-            self.index = Index.decode(source.read(INDEX))
-        except (ValueError, KeyError, TypeError) as error:
-            raise Error(f"{INDEX} in {place} is damaged, or not from `swarmweave-train shard`: {error!r}") from error
-        if digest and digest.lower() != self.index.digest():
-            raise Error(
-                f"{place} has other data than data_sha256 names, or `init` pinned: its digest is {self.index.digest()}"
-            )
+        self.index = source.read(INDEX, functools.partial(_checked_index, place, digest))
         self.training = Samples(place, source, self.index, self.index.training)
         self.held_out = Samples(place, source, self.index, self.index.held_out)
+
+
+def _checked_index(place: str, digest: str, text: bytes) -> Index:
+    try:
+        index = Index.decode(text)
+    except (ValueError, KeyError, TypeError) as error:
+        raise Error(f"{INDEX} in {place} is damaged, or not from `swarmweave-train shard`: {error!r}") from error
+    if digest and digest.lower() != index.digest():
+        raise Error(f"{place} has other data than data_sha256 names, or `init` pinned: its digest is {index.digest()}")
+    return index
 
 
 class Samples:
@@ -97,28 +103,38 @@ class Samples:
     def __init__(self, place: str, source: sources.Source, index: Index, shards: Sequence[Shard]) -> None:
         self._place, self._source, self._index, self._shards = place, source, index, shards
         self._starts = [0, *itertools.accumulate(shard.samples for shard in shards)]
-        self._readers = ThreadPoolExecutor(sources.READERS)
+        self._readers = threading.Semaphore(sources.READERS)
 
     def __len__(self) -> int:
         return self._starts[-1]
 
     def take(self, numbers: Iterable[int]) -> Tokens:
         """Gives a row of tokens for each number."""
-        return np.stack(list(self._readers.map(self._fetch, numbers))).astype(np.int64)
+        return np.stack([fetched.result() for fetched in [*map(self._begin_fetch, numbers)]]).astype(np.int64)
 
     def __iter__(self) -> Iterator[Tokens]:
         """Gives every sample, and reads a whole shard at a time."""
         for shard in self._shards:
-            whole, size = self._source.read(shard.name), self._index.record_bytes(shard)
-            for row in range(shard.samples):
-                yield self._checked(shard, row, whole[row * size : (row + 1) * size])
+            yield from self._source.read(shard.name, functools.partial(self._all_checked, shard))
+
+    def _all_checked(self, shard: Shard, whole: bytes) -> list[Tokens]:
+        size = self._index.record_bytes(shard)
+        return [self._checked(shard, row, whole[row * size : (row + 1) * size]) for row in range(shard.samples)]
+
+    def _begin_fetch(self, number: int) -> Future[Tokens]:
+        """Not in an executor, whose threads would keep a stopped trainer alive while they wait for a server."""
+        self._readers.acquire()
+        fetched = in_background(functools.partial(self._fetch, number))
+        fetched.add_done_callback(lambda _: self._readers.release())
+        return fetched
 
     def _fetch(self, number: int) -> Tokens:
         assert 0 <= number < len(self)
         which = bisect.bisect_right(self._starts, number) - 1
         shard, row = self._shards[which], number - self._starts[which]
         size = self._index.record_bytes(shard)
-        return self._checked(shard, row, self._source.read(shard.name, range(row * size, (row + 1) * size)))
+        span = range(row * size, (row + 1) * size)
+        return self._source.read(shard.name, functools.partial(self._checked, shard, row), span)
 
     def _checked(self, shard: Shard, row: int, record: bytes) -> Tokens:
         sample = record[: self._index.sample_bytes]

@@ -1,11 +1,13 @@
 """Reads parts of the files in a folder, or under a URL."""
 
+import itertools
 import logging
+import random
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Callable
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, TypeVar
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -15,22 +17,22 @@ from ..errors import Error
 
 log = logging.getLogger("swarmweave.train")
 
-
-class _Retry(urllib3.Retry):
-    RETRY_AFTER_STATUS_CODES = frozenset([503])  # a rate limit uses up no tries
-
+T = TypeVar("T")
 
 READERS = 8
-# A server may be away for half a minute.
-RETRIES = _Retry(total=6, backoff_factor=0.5, status_forcelist=(500, 502, 503, 504))
+ONLY_REDIRECTS = urllib3.Retry(None, connect=0, read=0, other=0, redirect=6, respect_retry_after_header=False)
 TIMEOUT_S = 20.0
+# A server that has given samples is asked again for long. Any other may be the wrong one, and so may a file that it
+# keeps giving in the same form.
+PATIENCE_S, SHORT_PATIENCE_S = 900, 30
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.25, 10
 # A rate limit is waited out. It is asked again after so long if it names no end, and at the latest.
 USUAL_WAIT_S, LONGEST_WAIT_S = 30, 600
 
 
 class Source(Protocol):
-    def read(self, name: str, span: range | None = None) -> bytes:
-        """Gives a file, or a span of its bytes, or fewer if it is cut short."""
+    def read(self, name: str, check: Callable[[bytes], T], span: range | None = None) -> T:
+        """Gives what `check` makes of a file, or of a span of its bytes. That raises `Error` for the wrong bytes."""
 
 
 def at(place: str) -> Source:
@@ -41,40 +43,76 @@ class Folder:
     def __init__(self, path: Path) -> None:
         self._path = path
 
-    def read(self, name: str, span: range | None = None) -> bytes:
+    def read(self, name: str, check: Callable[[bytes], T], span: range | None = None) -> T:
         try:
             with (self._path / name).open("rb") as file:
                 file.seek(span.start if span else 0)
-                return file.read(len(span) if span else -1)
+                content = file.read(len(span) if span else -1)
         except OSError as error:
             raise Error(f"cannot read {self._path / name} ({error.strerror}): is that a folder of shards?") from error
+        return check(content)
 
 
 class Server:
+    """Takes no one answer for final, as a CDN may give anything for a while."""
+
     def __init__(self, url: str) -> None:
         self._url = urlsplit(url)
         if self._url.scheme not in ("http", "https"):
             raise Error(f"cannot read {url}: give a folder, or a URL that begins with https:// or http://")
         proxy = None if proxy_bypass(self._url.netloc) else getproxies().get(self._url.scheme)
         self._pool = _through(proxy) if proxy else urllib3.PoolManager(maxsize=READERS)
+        self._has_given_spans = False
 
-    def read(self, name: str, span: range | None = None) -> bytes:
+    def read(self, name: str, check: Callable[[bytes], T], span: range | None = None) -> T:
         url = self._url._replace(path=f"{self._url.path.rstrip('/')}/{name}").geturl()
+        waited_s, unchanged_s, last = 0.0, 0.0, None
+        for failures in itertools.count():
+            content = None
+            try:
+                checked = check(content := self._get(url, span, is_repeat=failures > 0))
+                break
+            except Error as error:
+                unchanged_s, last = unchanged_s if content is not None and content == last else 0, content
+                patience_s = PATIENCE_S if self._has_given_spans else SHORT_PATIENCE_S
+                if waited_s >= patience_s or unchanged_s >= SHORT_PATIENCE_S:
+                    raise
+                if failures % 10 == 2:
+                    log.warning("%s. Asking again", error)
+            # At random, or all of a run's trainers would come back at once.
+            time.sleep(pause_s := min(FIRST_PAUSE_S * 2**failures, LONGEST_PAUSE_S) * random.uniform(0.5, 1))
+            waited_s, unchanged_s = waited_s + pause_s, unchanged_s + pause_s
+        self._has_given_spans |= span is not None
+        return checked
+
+    def _get(self, url: str, span: range | None, *, is_repeat: bool) -> bytes:
         headers = {"Range": f"bytes={span.start}-{span.stop - 1}"} if span else {}
-        while (reply := self._get(url, headers)).status == 429:
+        headers |= {"Cache-Control": "no-cache"} if is_repeat else {}
+        while True:
+            try:
+                with self._pool.request(
+                    "GET", url, headers=headers, retries=ONLY_REDIRECTS, timeout=TIMEOUT_S, preload_content=False
+                ) as reply:
+                    if reply.status != 429:
+                        return _content(url, reply, span)
+            except urllib3.exceptions.HTTPError as error:
+                raise Error(f"cannot fetch {url}: {getattr(error, 'reason', error)}") from error
             log.warning("%s limits requests: waiting %d s", self._url.hostname, wait_s := _wait_s(reply))
             time.sleep(wait_s)
-        if span and reply.status == 200:
-            raise Error(f"the server of {url} sends only whole files: use one that answers range requests")
-        if reply.status not in (200, 206, 416):
-            raise Error(f"cannot fetch {url}: the server says {reply.status} {reply.reason}")
-        return b"" if reply.status == 416 else reply.data
 
-    def _get(self, url: str, headers: Mapping[str, str]) -> urllib3.BaseHTTPResponse:
-        try:
-            return self._pool.request("GET", url, headers=headers, retries=RETRIES, timeout=TIMEOUT_S)
-        except urllib3.exceptions.HTTPError as error:
-            raise Error(f"cannot fetch {url}: {getattr(error, 'reason', error)}") from error
+
+def _content(url: str, reply: urllib3.BaseHTTPResponse, span: range | None) -> bytes:
+    """Reads the body only if it is said to be what was asked for."""
+    if span and reply.status == 416:  # the file is cut short
+        return b""
+    if span and reply.status == 200:
+        raise Error(f"the server of {url} sends only whole files: use one that answers range requests")
+    if reply.status != (206 if span else 200):
+        raise Error(f"cannot fetch {url}: the server says {reply.status} {reply.reason}")
+    sent = re.search(r"(\d+)-", reply.headers.get("Content-Range", ""))
+    if span and sent and sent[1] != str(span.start):
+        raise Error(f"cannot fetch {url}: the server sends another range than it was asked for")
+    return reply.read(len(span) if span else None)
 
 
 def _wait_s(reply: urllib3.BaseHTTPResponse) -> float:
