@@ -57,7 +57,8 @@ def job_of(folder, model=None, **more):
         (folder / "a.txt").write_text(" ".join(str(number**3) for number in range(300)))
         main(["shard", f"{folder}/a.txt", f"--model={folder}/model", f"--to={folder}/tokens", "--length=16"])
     values = {"model": "model", "data": "tokens", "steps": 3, "learning_rate": 0.01} | more
-    (folder / "train.toml").write_text("\n".join(f"{name} = {json.dumps(value)}" for name, value in values.items()))
+    lines = [f"{name} = {json.dumps(value)}" for name, value in values.items() if value is not None]
+    (folder / "train.toml").write_text("\n".join(lines))
     return Job(settings.read(folder / "train.toml"))
 
 

@@ -7,11 +7,13 @@ from collections.abc import Iterable
 from typing import Any, cast
 
 import torch
+from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedConfig
 
 from ..errors import Error
 from ..torch import Part, causal_lm, sample_at
 from ..torch.activations import Codec
+from ..torch.joined import join
 from . import hollow, text
 from .model import exported_config, fetch, fingerprint, generation_config
 from .settings import Settings
@@ -20,7 +22,10 @@ from .shards import Data, Tokens
 
 class Job:
     def __init__(self, settings: Settings) -> None:
-        self.settings, self.data = settings, Data(settings.data, settings.data_sha256)
+        self.data = Data(settings.data, settings.data_sha256)
+        # Those that are predicted, which a sample's first is not.
+        self.step_tokens = settings.microbatches * settings.rows * (self.data.index.length - 1)
+        self.settings = settings = settings.in_steps(self.step_tokens)
         described_in = settings.saved_config or settings.model
         self.config = fetch(AutoConfig, described_in, revision=settings.revision)
         self.codec = cast(Codec, None if settings.codec == "none" else settings.codec)
@@ -34,6 +39,10 @@ class Job:
         rows = "fixed.rows" if settings.stages > 1 else "rows"
         # What all trainers must agree on, beside what any recipe has.
         self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
+        if settings.schedule == "wsd":  # a recipe samples a schedule at too few steps to be sure to see the decay
+            self.agreed["decay"] = [settings.steps - settings.decay_steps, settings.steps, settings.final_share]
+        if settings.counts_tokens:
+            self.agreed["step_tokens"] = self.step_tokens
         written, _ = PreTrainedConfig.get_config_dict(described_in, revision=settings.revision)
         self.identity = {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
         self.agreed |= self.identity
@@ -61,17 +70,17 @@ class Job:
                 f"shard with --model {self.settings.model}, from text that lacks that token"
             )
 
-    @property
-    def step_tokens(self) -> int:
-        """Those that are predicted, which a sample's first is not."""
-        return self.settings.microbatches * self.settings.rows * (self.data.index.length - 1)
-
     def new_model(self) -> Any:
         """Its weights are random, and follow from the seed."""
         torch.manual_seed(self.settings.seed)
         config = copy.deepcopy(self.config)  # some families change theirs
         model = AutoModelForCausalLM.from_config(config, dtype=torch.float32, trust_remote_code=False)
         torch.seed()  # each trainer has its own dropout
+        if self.settings.gradient_checkpointing:
+            if not model.supports_gradient_checkpointing:
+                raise Error(f"{type(model).__name__} has no gradient_checkpointing: leave that setting out")
+            enable = getattr(model, "activation_checkpointing_enable", None) or model.gradient_checkpointing_enable
+            enable({"use_reentrant": False})  # transformers has renamed it
         return model
 
     def outline(self) -> Any:
@@ -92,18 +101,26 @@ class Job:
         part.settings = dict(self.agreed)
         return part
 
-    def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.AdamW, torch.optim.lr_scheduler.LambdaLR]:
-        """Norms and biases do not decay."""
+    def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.Optimizer, LRScheduler | None]:
+        """Norms and biases do not decay. Muon takes only the hidden matrices, and leaves the rest to AdamW."""
         settings, weights = self.settings, [weight for weight in module.parameters() if weight.requires_grad]
         spared = {id(weight) for weight in weights if weight.dim() <= 1}
         spared |= set() if self.decays_by_shape else _norms_and_biases(module)
+        hidden = _hidden_matrices(module) - spared if settings.optimizer == "muon" else set()
+        decaying = [w for w in weights if id(w) not in spared and id(w) not in hidden]
         groups: list[dict[str, Any]] = [
-            {"params": [w for w in weights if id(w) not in spared], "weight_decay": settings.weight_decay},
+            {"params": decaying, "weight_decay": settings.weight_decay},
             {"params": [w for w in weights if id(w) in spared], "weight_decay": 0.0},
         ]
-        groups = [group for group in groups if group["params"]]
-        optimizer = torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True)
-        return optimizer, torch.optim.lr_scheduler.LambdaLR(optimizer, lambda updates: settings.rate_share(updates))
+        optimizers: list[torch.optim.Optimizer] = []
+        if matrices := [w for w in weights if id(w) in hidden]:
+            if not hasattr(torch.optim, "Muon"):
+                raise Error(f'optimizer = "muon" needs torch 2.9 or later, and this is {torch.__version__}')
+            rate, decay = settings.learning_rate, settings.weight_decay  # scaled so, both suit AdamW too
+            optimizers.append(torch.optim.Muon(matrices, rate, decay, adjust_lr_fn="match_rms_adamw"))
+        if groups := [group for group in groups if group["params"]]:
+            optimizers.append(torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True))
+        return join(optimizers, [LambdaLR(each, lambda updates: settings.rate_share(updates)) for each in optimizers])
 
     def loss(self, logits: torch.Tensor, tokens: torch.Tensor) -> tuple[torch.Tensor, float]:
         """Gives a mean and its weight. A script may derive a job with another loss, and pass it to `loops.train`."""
@@ -145,6 +162,15 @@ def _norms_and_biases(module: torch.nn.Module) -> set[int]:
         for name, weight in owner.named_parameters(recurse=False)
         if "bias" in name or "Norm" in type(owner).__name__
     }
+
+
+def _hidden_matrices(module: torch.nn.Module) -> set[int]:
+    """All matrices but the embeddings and the head."""
+    model: Any = getattr(module, "whole_model", module)
+    ends = [owner for owner in model.modules() if isinstance(owner, torch.nn.Embedding)]
+    ends += filter(None, [model.get_output_embeddings()])
+    outer = {id(weight) for owner in ends for weight in owner.parameters()}
+    return {id(weight) for weight in module.parameters() if weight.dim() == 2} - outer
 
 
 def best_device() -> torch.device:

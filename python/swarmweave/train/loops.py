@@ -3,13 +3,13 @@
 import functools
 import itertools
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
 import torch
 
 from ..errors import Error, WrongRecipe
-from ..messages import Json, Receipt
+from ..messages import Receipt
 from ..peer import Peer, in_background
 from ..torch import Optimizer, Part, Sampler, Stage, export_with, recipe
 from .job import Job, best_device
@@ -21,6 +21,9 @@ _warn_once = functools.cache(log.warning)
 KEPT_MICROBATCHES = 512
 NO_EDITION = 2**32  # so it differs in all the settings that the present one has
 TOKENIZER = "fixed.data_tokenizer"
+
+# Gives the settings in which an edition's recipe differs from ours, with its values. One that it lacks is empty.
+Differences = Callable[[int], dict[str, str]]
 
 
 def train(job: Job, peer: Peer) -> None:
@@ -34,7 +37,7 @@ def train(job: Job, peer: Peer) -> None:
     try:
         loop(job, peer, device)
     except WrongRecipe as refusal:
-        if "optimizer.0.params is" not in str(refusal):
+        if "optimizer.0.params is" not in str(refusal) or job.settings.optimizer != "adamw":
             raise
         job.decays_by_shape = True
     if job.decays_by_shape:  # out here, as the refusal would keep the first model in memory
@@ -55,6 +58,7 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         overlap_until=settings.steps * settings.overlap,
         settings=job.agreed,
     )
+    _check_step_size(job, _differences(peer, optimizer.part, 0), peer.edition or 0)
     batches = _dealt(job, peer)
     while optimizer.steps < settings.steps:
         tokens = next(batches).to(device)
@@ -101,7 +105,9 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         overlap=settings.overlap,
         prefetch=fetch,
     )
-    job.reshuffles = not _has_later_data(peer, recipe.describe(stage.part, built[-1]))
+    differing_in = _differences(peer, stage.part, built[-1])
+    _check_step_size(job, differing_in, peer.edition or 0)
+    job.reshuffles = not _has_later_data(differing_in, peer.edition or 0)
     while stage.steps < settings.steps:
         with job.precision(device):
             work = stage.step()
@@ -111,19 +117,34 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
             _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
 
 
-def _has_later_data(peer: Peer, described: Json) -> bool:
-    """Such data begins at any place, so its first pass is a whole one only if all its epochs have one order.
+def _differences(peer: Peer, part: Part, stage: int) -> Differences:
+    described = recipe.describe(part, stage)
 
-    What came under an older release keeps that one's orders. Its editions name no tokenizer.
-    """
-
+    @functools.cache
     def differing_in(edition: int) -> dict[str, str]:
         run = recipe.check(peer, described, since=edition)
         return dict(zip(run.changed, run.earlier, strict=True))
 
+    return differing_in
+
+
+def _check_step_size(job: Job, differing_in: Differences, editions: int) -> None:
+    """Tokens are turned into steps of one size. With another, the steps so far would stand for other tokens."""
+    for earlier in map(differing_in, range(editions) if job.settings.counts_tokens else ()):
+        if size := earlier.get("step_tokens") or earlier.get("global_batch"):
+            raise Error(
+                f"the run has had steps of {size} tokens, and these settings make them {job.step_tokens}: "
+                "give the run's length, its warm-up and its decay in steps"
+            )
+
+
+def _has_later_data(differing_in: Differences, editions: int) -> bool:
+    """Such data begins at any place, so its first pass is a whole one only if all its epochs have one order.
+
+    What came under an older release keeps that one's orders. Its editions name no tokenizer.
+    """
     return TOKENIZER in differing_in(NO_EDITION) and any(
-        TOKENIZER not in earlier and earlier.keys() & {"data", "seed"}
-        for earlier in map(differing_in, range(peer.edition or 0))
+        TOKENIZER not in earlier and earlier.keys() & {"data", "seed"} for earlier in map(differing_in, range(editions))
     )
 
 

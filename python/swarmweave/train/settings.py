@@ -9,7 +9,7 @@ import tomllib
 from collections.abc import Callable, Mapping
 from dataclasses import MISSING, dataclass
 from pathlib import Path
-from typing import Annotated, Any, get_type_hints
+from typing import Annotated, Any, Self, get_type_hints
 
 from ..errors import Error
 
@@ -45,6 +45,7 @@ BETAS = Rule(
 )
 PIN = Rule("what `init` wrote", lambda value: bool(re.fullmatch("[0-9a-f]{16}:[0-9a-f]{64}", str(value))))
 DIGEST = Rule("the 64 digits that `shard` printed", lambda value: bool(re.fullmatch("[0-9a-fA-F]{64}", str(value))))
+LENGTHS = {"tokens": "steps", "warmup_tokens": "warmup_steps", "decay_tokens": "decay_steps"}
 
 
 @dataclass(frozen=True)
@@ -63,24 +64,48 @@ class Settings:
     stages: Annotated[int, _whole(1)] = 1
     microbatches: Annotated[int, _whole(1)] = 32
     rows: Annotated[int, _whole(1)] = 1
-    schedule: Annotated[str, _one_of("cosine", "linear", "constant")] = "cosine"
+    schedule: Annotated[str, _one_of("cosine", "linear", "constant", "wsd")] = "cosine"
     warmup_steps: Annotated[int, _whole(0)] = 0
+    decay_steps: Annotated[int, _whole(0)] = 0
+    tokens: Annotated[int, _whole(1)] = 0
+    warmup_tokens: Annotated[int, _whole(0)] = 0
+    decay_tokens: Annotated[int, _whole(0)] = 0
+    optimizer: Annotated[str, _one_of("adamw", "muon")] = "adamw"
     final_share: Annotated[float, SHARE] = 0.1
     weight_decay: Annotated[float, NUMBER] = 0.1
     betas: Annotated[tuple[float, float], BETAS] = (0.9, 0.95)
     max_grad_norm: Annotated[float, NUMBER] = 1.0
     mixed_precision: Annotated[bool, SWITCH] = True
+    # Off by default, as each layer's forward pass is then computed twice. Set it if a microbatch's activations do not
+    # fit in memory (journal/612-a-current-recipe.md).
+    gradient_checkpointing: Annotated[bool, SWITCH] = False
     # These two are off by default, as they are in `Stage`, which says what each gains and when to set it.
     codec: Annotated[str, _one_of("none", "bfloat16", "int8", "compact")] = "none"
     overlap: Annotated[bool, SWITCH] = False
     saved_config: str = ""  # no setting, but the file that `init` has left beside them, if it is there
 
+    @property
+    def counts_tokens(self) -> bool:
+        return any(getattr(self, name) for name in LENGTHS)
+
+    def in_steps(self, step_tokens: int) -> Self:
+        """Has each length that is given in tokens in steps too, rounded up."""
+        steps: dict[str, Any] = {to: -(-n // step_tokens) for name, to in LENGTHS.items() if (n := getattr(self, name))}
+        (converted := dataclasses.replace(self, **steps)).check_lengths()
+        return converted
+
+    def check_lengths(self) -> None:
+        if self.warmup_steps + self.decay_steps > self.steps:
+            decay = f" and decay_steps is {self.decay_steps}" * bool(self.decay_steps)
+            raise Error(f"warmup_steps is {self.warmup_steps}{decay}, but the run has only {self.steps} steps")
+
     def rate_share(self, updates: int) -> float:
         """The share of the learning rate for the step that follows so many."""
         if updates < self.warmup_steps:
             return (updates + 1) / self.warmup_steps
-        gone = min(1.0, (updates - self.warmup_steps) / max(1, self.steps - self.warmup_steps))
-        left = {"cosine": (1 + math.cos(math.pi * gone)) / 2, "linear": 1 - gone, "constant": 1.0}[self.schedule]
+        falls_from = self.steps - self.decay_steps if self.schedule == "wsd" else self.warmup_steps
+        gone = min(1.0, max(0, updates - falls_from) / max(1, self.steps - falls_from))
+        left = {"cosine": (1 + math.cos(math.pi * gone)) / 2, "constant": 1.0}.get(self.schedule, 1 - gone)
         return self.final_share + (1 - self.final_share) * left
 
 
@@ -143,11 +168,17 @@ def _parse(given: dict[str, Any]) -> Settings:
             raise Error(f"there is no setting {name!r}: {advice}")
         if not (rule := kinds[name].__metadata__[0]).allows(value):
             raise Error(f"{name} is {'the text ' * isinstance(value, str)}{value!r}: give {rule.wanted}")
+    for in_tokens, in_steps in LENGTHS.items():
+        if {in_tokens, in_steps} <= given.keys():
+            raise Error(f"give {in_tokens} or {in_steps}, but not both")
+    given = given | ({"steps": 0} if "tokens" in given else {})
     if missing := [f.name for f in dataclasses.fields(Settings) if f.default is MISSING and f.name not in given]:
         raise Error(f"add a line for each of: {', '.join(missing)}")
     settings = Settings(**{name: kinds[name].__origin__(value) for name, value in given.items()})
-    if settings.warmup_steps > settings.steps:
-        raise Error(f"warmup_steps is {settings.warmup_steps}, but the run has only {settings.steps} steps")
+    if not settings.counts_tokens:
+        settings.check_lengths()
+    if (settings.schedule == "wsd") != bool(given.keys() & {"decay_steps", "decay_tokens"}):
+        raise Error('schedule = "wsd" goes with decay_steps or decay_tokens: give both, or neither')
     if settings.stages == 1 and settings.codec != "none":
         raise Error("codec is for what passes between stages: set stages, or leave it out")
     return settings

@@ -1,0 +1,151 @@
+"""The ready trainer's recipe, against one plain process that knows nothing of it."""
+
+import contextlib
+import functools
+import threading
+
+import pytest
+import torch
+from test_true_model import CPU, job_of, small
+from transformers import LlamaForCausalLM
+
+import swarmweave
+from swarmweave.torch import Optimizer, Stage
+from swarmweave.train import loops, organiser
+from swarmweave.train.job import Job
+
+STEP_TOKENS = 2 * 2 * 15
+RECIPE = {"optimizer": "muon", "schedule": "wsd", "final_share": 0, "gradient_checkpointing": True}
+
+
+class Run:
+    """Has a trainer for each stage, and takes them from one edition to the next."""
+
+    def __init__(self, folder, swarm_of, together):
+        self.folder, self.swarm_of, self.together = folder, swarm_of, together
+        self.swarm = None
+
+    def train(self, until=None, **given):
+        """Trains to the end, or orders an edition after a step, and trains until that comes."""
+        jobs = [job_of(self.folder, **given) for _ in range(given.get("stages", 1))]
+        if not self.swarm:
+            self.swarm, *_ = self.swarm_of(None, **organiser._pipeline_flags(jobs[0]) if len(jobs) > 1 else {})
+            self.peers = [self.swarm.add_peer(f"peer{n}", timeout_s=120) for n in range(len(jobs))]
+
+        def train(job, peer):
+            with pytest.raises(swarmweave.WrongRecipe) if until else contextlib.nullcontext():
+                loops.train(job, peer)
+
+        self.until, self.wrappers = until, []
+        self.together(train, jobs, self.peers)
+        return jobs[0]
+
+    def report(self, receipt, *_):
+        if self.until and receipt and receipt.stage == 0 and receipt.step >= self.until:
+            self.until = None
+            self.swarm.control("set", recipe_from="peer0")
+
+    def commits(self):
+        return [receipt for receipt in self.swarm.receipts() if not receipt.aborted and receipt.stage == 0]
+
+    def weights(self):
+        return {name: w for wrapper in self.wrappers for name, w in wrapper.part.module.named_parameters()}
+
+
+@pytest.fixture
+def run(tmp_path, swarm_of, together, monkeypatch):
+    run, lock = Run(tmp_path, swarm_of, together), threading.Lock()
+
+    def build(*arguments, build=Job.build):
+        with lock:  # transformers builds in only one thread
+            return build(*arguments)
+
+    def noted(kind, *given, **more):
+        run.wrappers.append(wrapper := kind(*given, **more))
+        return wrapper
+
+    monkeypatch.setattr(Job, "build", build)
+    monkeypatch.setattr(loops, "_report", run.report)
+    monkeypatch.setattr(loops, "Stage", functools.partial(noted, Stage))
+    monkeypatch.setattr(loops, "Optimizer", functools.partial(noted, Optimizer))
+    job_of(tmp_path, small("llama", num_hidden_layers=3))
+    return run
+
+
+def plainly(job, batches, shares):
+    torch.manual_seed(0)
+    model = LlamaForCausalLM(job.config)
+    hidden = [w for name, w in model.named_parameters() if "_proj" in name]
+    norms = [w for name, w in model.named_parameters() if "norm" in name]
+    ends = [model.lm_head.weight, model.model.embed_tokens.weight]
+    muon = torch.optim.Muon(hidden, adjust_lr_fn="match_rms_adamw")
+    adamw = torch.optim.AdamW([{"params": ends, "weight_decay": 0.1}, {"params": norms}], 1, (0.9, 0.95), 1e-8, 0)
+    first = {name: w.detach().clone() for name, w in model.named_parameters()}
+    for tokens, share in zip(batches, shares, strict=True):
+        model.zero_grad()
+        model(tokens, labels=tokens).loss.backward()
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 1)
+        for optimizer in (muon, adamw):
+            for group in optimizer.param_groups:
+                group["lr"] = 0.01 * share
+            optimizer.step()
+    return first, model
+
+
+def orthogonalised(matrix, coefficients, steps, eps):
+    """Muon's own is in bfloat16, in which two sums of the same gradients drift apart by 5% in ten steps."""
+    (a, b, c), matrix = coefficients, matrix / matrix.norm().clamp(min=eps)
+    for _ in range(steps):
+        gram = matrix @ matrix.T
+        matrix = a * matrix + (b * gram + c * gram @ gram) @ matrix
+    return matrix
+
+
+@pytest.mark.parametrize(("stages", "overlap"), [(1, False), (2, False), (1, True), (2, True)])
+def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, overlap):
+    monkeypatch.setattr("torch.optim._muon._zeropower_via_newtonschulz", orthogonalised)
+    given = RECIPE | {"stages": stages, "overlap": overlap, "microbatches": stages, "rows": 4 // stages, "steps": None}
+    given |= {"warmup_tokens": 2 * STEP_TOKENS - 1}
+    batches, whole_loss = {}, Job.whole_loss
+
+    def noted_loss(job, model, tokens):
+        batches[run.wrappers[0].steps + run.wrappers[0].steps_under_way] = tokens
+        return whole_loss(job, model, tokens)
+
+    monkeypatch.setattr(Job, "whole_loss", noted_loss)
+    run.train(until=2, **given, tokens=1e9, decay_tokens=0)
+    job = run.train(**given, tokens=12 * STEP_TOKENS, decay_tokens=4 * STEP_TOKENS)
+
+    for index, receipt in enumerate(run.commits() if stages > 1 else ()):
+        batches[index] = torch.cat([job.microbatch(receipt.microbatches_before + n) for n in (0, 1)])
+    first, model = plainly(job, [batches[index] for index in range(12)], [0.5, *[1] * 8, 0.75, 0.5, 0.25])
+    found, wanted = run.weights(), dict(model.named_parameters())
+    assert found.keys() == wanted.keys()
+    assert all(group["lr"] == 0 for wrapper in run.wrappers for group in wrapper.part.optimizer.param_groups)
+    if overlap:  # whose gradients are taken at guessed weights
+        loss = organiser.held_out_loss(job, model)
+        model.load_state_dict(found)
+        assert organiser.held_out_loss(job, model) == pytest.approx(loss, rel=0.05)
+    else:
+        assert all((found[name] - w).norm() < 1e-3 * (w - first[name]).norm() for name, w in wanted.items())
+
+
+def test_tokens_are_not_counted_in_steps_of_another_size(run):
+    run.train(until=2, steps=None, tokens=1e9, microbatches=1)
+    with pytest.raises(swarmweave.Error, match="has had steps of 15 tokens, and these settings make them 30"):
+        run.train(steps=None, tokens=1e9, microbatches=2)
+
+
+@pytest.mark.parametrize(("family", "more"), [("llama", {}), ("mixtral", {"output_router_logits": True})])
+def test_checkpointing_keeps_less_and_gives_the_same_gradients(tmp_path, family, more):
+    def gradients(job):
+        kept, model = [], job.build(0, CPU).module
+        with torch.autograd.graph.saved_tensors_hooks(lambda tensor: kept.append(tensor) or tensor, lambda t: t):
+            loss, _ = job.whole_loss(model, job.microbatch(0))
+        loss.backward()
+        return len(kept), [weight.grad for weight in model.parameters()]
+
+    all_kept, wanted = gradients(job_of(tmp_path, small(family, **more)))
+    kept, found = gradients(job_of(tmp_path, gradient_checkpointing=True))
+    assert kept < all_kept / 2
+    torch.testing.assert_close(found, wanted)
