@@ -1,18 +1,23 @@
 """The ready trainer's recipe, against one plain process that knows nothing of it."""
 
 import contextlib
+import collections
 import functools
+import random
 import threading
 
 import pytest
 import torch
-from test_true_model import CPU, job_of, small
+from test_true_model import CPU, init, job_of, small
 from transformers import LlamaForCausalLM
 
 import swarmweave
-from swarmweave.torch import Optimizer, Stage
-from swarmweave.train import loops, organiser
+from life import serving
+from swarmweave.torch import Optimizer, Stage, sample_at
+from swarmweave.train import loops, organiser, settings
+from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
+from swarmweave.train.mixture import Mixture
 
 STEP_TOKENS = 2 * 2 * 15
 RECIPE = {"optimizer": "muon", "schedule": "wsd", "final_share": 0, "gradient_checkpointing": True}
@@ -149,3 +154,90 @@ def test_checkpointing_keeps_less_and_gives_the_same_gradients(tmp_path, family,
     kept, found = gradients(job_of(tmp_path, gradient_checkpointing=True))
     assert kept < all_kept / 2
     torch.testing.assert_close(found, wanted)
+
+
+def add_source(folder, name, length=16):
+    (text := folder / f"{name}.txt").write_text(" ".join(f"{name}{number**2}" for number in range(400)))
+    main(["shard", str(text), f"--model={folder}/model", f"--to={folder}/{name}", f"--length={length}"])
+
+
+def test_a_mixture_reads_each_source_in_turn_and_by_its_weight():
+    chance = random.Random(1)
+    for _ in range(20):
+        rows = [[start, *chance.sample([0, 0, 0.1, 0.35, 1, 7], 4)] for start in (0, 100, 101, 250)]
+        mixture, given = Mixture(rows), collections.Counter()
+        for row, end in zip(rows, (100, 101, 250, 400), strict=True):
+            before = given.copy()
+            for source, own in map(mixture.at, range(row[0], end)):
+                assert own == given[source] and row[1 + source]
+                given[source] += 1
+            for source, weight in enumerate(row[1:]):
+                assert abs(given[source] - before[source] - (end - row[0]) * weight / sum(row[1:])) < 3
+
+
+def test_an_edition_changes_a_pipelines_mixture_and_no_sample_is_repeated_or_skipped(run, monkeypatch):
+    add_source(run.folder, "more")
+    given, read, microbatch = {"stages": 2, "microbatches": 2, "rows": 2}, {}, Job.microbatch
+    monkeypatch.setattr(Job, "microbatch", lambda job, n: read.update({n: (got := microbatch(job, n))}) or got)
+    run.train(until=2, steps=999, **given)
+    given |= {"data": ["tokens", "more"]}
+    job = run.train(steps=12, mixture=[[0, 1, 0], [8 * STEP_TOKENS, 1, 3]], **given)
+
+    assert len(run.commits()) == 12
+    trained = [row.tolist() for number in range(24) for row in read[number]]
+    firsts = [
+        source.training.take(sample_at(place, len(source.training)) for place in range(count)).tolist()
+        for source, count in zip(job.sources, (32 + 4, 12), strict=True)
+    ]
+    assert sorted(trained[:32]) == sorted(firsts[0][:32]) and sorted(trained) == sorted(firsts[0] + firsts[1])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"mixture": [[0, 1, 3]]},
+        {"data": ["more", "tokens"]},
+        {"seed": 1},
+        {"data": "tokens", "mixture": None},
+    ],
+)
+def test_an_edition_that_would_repeat_or_skip_samples_is_refused(run, change):
+    add_source(run.folder, "more")
+    given = {"stages": 2, "microbatches": 2, "rows": 2, "data": ["tokens", "more"], "mixture": [[0, 1, 1]]}
+    run.train(until=2, steps=999, **given)
+    run.peers.sort(key=lambda peer: peer.status().stage)  # the first's error is seen
+    done = len(run.commits())
+    with pytest.raises(swarmweave.Error, match=f"repeat or skip samples.* a row for {done * STEP_TOKENS} tokens"):
+        run.train(steps=20, **given | change)
+    assert len(run.commits()) == done
+
+
+def test_a_data_parallel_run_follows_its_mixture(run, monkeypatch):
+    add_source(run.folder, "more")
+    read, samples = [], Job.samples
+    monkeypatch.setattr(Job, "samples", lambda job, rows: read.append(rows) or samples(job, rows))
+    mixture = [[0, 1, 0], [3 * STEP_TOKENS, 0, 1]]
+    job = run.train(steps=8, microbatches=1, rows=4, data=["tokens", "more"], mixture=mixture)
+    sizes = [len(source.training) for source in job.sources]
+    # A batch is drawn a step ahead.
+    wanted = [sample_at(n, sizes[0]) for n in range(16)] + [sizes[0] + sample_at(n, sizes[1]) for n in range(16)]
+    assert set(wanted) <= {*sum(read, ())} and len({*sum(read, ())}) == 4 * len(read) <= 36
+
+
+def test_init_pins_each_source_and_refuses_those_that_do_not_match(tmp_path):
+    job_of(tmp_path, small("llama"))
+    add_source(tmp_path, "more")
+    add_source(tmp_path, "short", length=8)
+    for other, refusal in [("short", "do not match"), ("tokens", "the same data")]:
+        with pytest.raises(swarmweave.Error, match=refusal):
+            job_of(tmp_path, data=["tokens", other], mixture=[[0, 1, 1]])
+    with serving.Server(functools.partial(serving.Ranges, directory=tmp_path)) as server:
+        job = job_of(tmp_path, data=[f"{server.url}/tokens", f"{server.url}/more"], mixture=[[0, 1, 1]])
+        assert init(tmp_path) == 0
+        mixed = organiser.evaluate(job, None)
+    assert settings.read(tmp_path / "train.toml").data_sha256 == tuple(each.index.digest() for each in job.sources)
+    alone = [
+        (organiser.evaluate(own := job_of(tmp_path, data=name), None), len(own.data.held_out))
+        for name in ("tokens", "more")
+    ]
+    assert mixed == pytest.approx(sum(loss * count for loss, count in alone) / sum(count for _, count in alone))

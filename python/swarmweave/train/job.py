@@ -15,6 +15,7 @@ from ..torch import Part, causal_lm, sample_at
 from ..torch.activations import Codec
 from ..torch.joined import join
 from . import hollow, text
+from .mixture import Mixture
 from .model import exported_config, fetch, fingerprint, generation_config
 from .settings import Settings
 from .shards import Data, Tokens
@@ -22,7 +23,12 @@ from .shards import Data, Tokens
 
 class Job:
     def __init__(self, settings: Settings) -> None:
-        self.data = Data(settings.data, settings.data_sha256)
+        self.sources = [Data(place, digest) for place, digest in settings.sources]
+        self.data = self.sources[0]  # all have its length and its tokenizer
+        self._check_sources()
+        # The number of each source's first sample, as `samples` takes them.
+        self.firsts = [0, *itertools.accumulate(len(source.training) for source in self.sources)]
+        self.mixture = Mixture.of(settings.mixture or [(0, 1)], self.data.index.length - 1)
         # Those that are predicted, which a sample's first is not.
         self.step_tokens = settings.microbatches * settings.rows * (self.data.index.length - 1)
         self.settings = settings = settings.in_steps(self.step_tokens)
@@ -39,6 +45,9 @@ class Job:
         rows = "fixed.rows" if settings.stages > 1 else "rows"
         # What all trainers must agree on, beside what any recipe has.
         self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
+        if len(self.sources) > 1:
+            self.agreed |= {f"data.{n}": source.index.digest() for n, source in enumerate(self.sources) if n}
+            self.agreed["mixture"] = self.mixture.encode()
         if settings.schedule == "wsd":  # a recipe samples a schedule at too few steps to be sure to see the decay
             self.agreed["decay"] = [settings.steps - settings.decay_steps, settings.steps, settings.final_share]
         if settings.counts_tokens:
@@ -47,26 +56,34 @@ class Job:
         self.identity = {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
         self.agreed |= self.identity
 
+    def _check_sources(self) -> None:
+        for one, other in itertools.combinations(self.sources, 2):
+            if (one.index.length, one.index.tokenizer) != (other.index.length, other.index.tokenizer):
+                raise Error(f"{one.place} and {other.place} do not match: shard both with one --model and --length")
+            if one.index == other.index:
+                raise Error(f"{one.place} and {other.place} are the same data: list it once, with both weights added")
+
     def fetch(self, kind: Any, **options: Any) -> Any:
         return fetch(kind, self.settings.model, revision=self.settings.revision, **options)
 
     def tokenizer(self) -> Any:
         """Only the organiser needs it."""
         if text.fingerprint(tokenizer := self.fetch(AutoTokenizer)) != self.data.index.tokenizer:
-            data, model = self.settings.data, self.settings.model
+            data, model = self.data.place, self.settings.model
             raise Error(f"{data} was made with another tokenizer: shard with --model {model}")
         return tokenizer
 
     def check_data(self) -> None:
         """Reads every shard."""
-        for tokens in itertools.chain(self.data.training, self.data.held_out):
-            self._check_tokens(tokens)
+        for source in self.sources:
+            for tokens in itertools.chain(source.training, source.held_out):
+                self._check_tokens(source, tokens)
 
-    def _check_tokens(self, tokens: Tokens) -> None:
+    def _check_tokens(self, source: Data, tokens: Tokens) -> None:
         """A tokenizer may have tokens that the model lacks, such as an image's. They matter only if they occur."""
         if (largest := int(tokens.max())) >= self.vocabulary:
             raise Error(
-                f"{self.settings.data} has token {largest}, and the model's last is {self.vocabulary - 1}: "
+                f"{source.place} has token {largest}, and the model's last is {self.vocabulary - 1}: "
                 f"shard with --model {self.settings.model}, from text that lacks that token"
             )
 
@@ -140,14 +157,22 @@ class Job:
         return loss + output.loss if zeros else loss, weight  # older families never call that function, and add nothing
 
     def samples(self, numbers: Iterable[int]) -> torch.Tensor:
-        self._check_tokens(tokens := self.data.training.take(numbers))
-        return torch.from_numpy(tokens)
+        """They are numbered through all the sources, and come source by source."""
+        wanted, taken = list(numbers), []
+        for source, (first, end) in zip(self.sources, itertools.pairwise(self.firsts), strict=True):
+            if own := [number - first for number in wanted if first <= number < end]:
+                self._check_tokens(source, tokens := source.training.take(own))
+                taken.append(torch.from_numpy(tokens))
+        return torch.cat(taken)
 
     def microbatch(self, number: int) -> torch.Tensor:
         """The tokens of a pipeline's microbatch, counted from the run's first."""
-        places = range(number * self.settings.rows, (number + 1) * self.settings.rows)
-        size, seed = len(self.data.training), self.settings.seed
-        return self.samples(sample_at(place if self.reshuffles else place % size, size, seed=seed) for place in places)
+        return self.samples(map(self._sample_at, range(number * self.settings.rows, (number + 1) * self.settings.rows)))
+
+    def _sample_at(self, place: int) -> int:
+        source, own = self.mixture.at(place)
+        size = len(self.sources[source].training)
+        return self.firsts[source] + sample_at(own if self.reshuffles else own % size, size, seed=self.settings.seed)
 
     def precision(self, device: torch.device) -> torch.autocast:
         is_quicker = device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)

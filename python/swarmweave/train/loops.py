@@ -3,6 +3,7 @@
 import functools
 import itertools
 import logging
+import random
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
@@ -13,6 +14,8 @@ from ..messages import Receipt
 from ..peer import Peer, in_background
 from ..torch import Optimizer, Part, Sampler, Stage, export_with, recipe
 from .job import Job, best_device
+from .mixture import Mixture
+from .shards import Data
 
 log = logging.getLogger("swarmweave.train")
 _warn_once = functools.cache(log.warning)
@@ -59,7 +62,7 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         settings=job.agreed,
     )
     _check_step_size(job, _differences(peer, optimizer.part, 0), peer.edition or 0)
-    batches = _dealt(job, peer)
+    batches = _dealt(job, peer, lambda: optimizer.steps)
     while optimizer.steps < settings.steps:
         tokens = next(batches).to(device)
         optimizer.zero_grad()
@@ -69,11 +72,19 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         _report(optimizer.step(weight=weight, loss=loss))
 
 
-def _dealt(job: Job, peer: Peer) -> Iterator[torch.Tensor]:
-    """Fetches each batch while the one before is computed."""
-    name = f"{job.data.index.digest():.16} {job.settings.seed}"  # the run may change to other data
-    sampler = Sampler(peer, len(job.data.training), seed=job.settings.seed, name=name)
-    numbers = itertools.chain.from_iterable(itertools.repeat(sampler))
+def _dealt(job: Job, peer: Peer, steps: Callable[[], int]) -> Iterator[torch.Tensor]:
+    """Fetches each batch while the one before is computed. The run deals each source's samples by themselves."""
+    seed, step_samples = job.settings.seed, job.settings.microbatches * job.settings.rows
+
+    def stream(source: Data, first: int) -> Iterator[int]:
+        name = f"{source.index.digest():.16} {seed}"  # the run may change to other data
+        sampler = Sampler(peer, len(source.training), seed=seed, name=name)
+        return (first + number for number in itertools.chain.from_iterable(itertools.repeat(sampler)))
+
+    streams, chance = list(map(stream, job.sources, job.firsts)), random.Random()
+    numbers = (
+        next(*chance.choices(streams, job.mixture.weights_at(steps() * step_samples))) for _ in itertools.count()
+    )
     batches = zip(*[numbers] * job.settings.rows, strict=True)
     for fetched, _ in itertools.pairwise(in_background(functools.partial(job.samples, rows)) for rows in batches):
         yield fetched.result()
@@ -87,7 +98,11 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         return in_background(lambda: job.microbatch(number))
 
     def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
-        tokens = fetch(stage.microbatches_before(step) + microbatch).result()
+        before = stage.microbatches_before(step)
+        if unchecked:
+            _check_mixture(job, unchecked[0], before * settings.rows)
+            unchecked.clear()
+        tokens = fetch(before + microbatch).result()
         return {"input_ids": tokens}, tokens
 
     def build(index: int) -> Part:
@@ -108,6 +123,8 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
     differing_in = _differences(peer, stage.part, built[-1])
     _check_step_size(job, differing_in, peer.edition or 0)
     job.reshuffles = not _has_later_data(differing_in, peer.edition or 0)
+    # The edition of the last update, if ours is to take over from it. Only a step's tasks tell the place in the data.
+    unchecked = [differing_in(stage.part.edition)] if stage.steps and stage.part.edition != peer.edition else []
     while stage.steps < settings.steps:
         with job.precision(device):
             work = stage.step()
@@ -135,6 +152,19 @@ def _check_step_size(job: Job, differing_in: Differences, editions: int) -> None
             raise Error(
                 f"the run has had steps of {size} tokens, and these settings make them {job.step_tokens}: "
                 "give the run's length, its warm-up and its decay in steps"
+            )
+
+
+def _check_mixture(job: Job, earlier: dict[str, str], place: int) -> None:
+    """Refuses an edition in which a source of a mixture would not go on from the sample that it has come to."""
+    if not (described := earlier.get("mixture", job.agreed.get("mixture", ""))) and len(job.sources) == 1:
+        return
+    counts = itertools.zip_longest(Mixture.decode(str(described)).counts(place), job.mixture.counts(place), fillvalue=0)
+    for index, (given, ours) in enumerate(counts):
+        if given != ours or (given and earlier.keys() & {"seed", f"data.{index}" if index else "data"}):
+            raise Error(
+                "these settings would repeat or skip samples: keep the seed, the sources' order and the mixture's rows, "
+                f"add any source at the end, and add a row for {place * (job.data.index.length - 1)} tokens or later"
             )
 
 

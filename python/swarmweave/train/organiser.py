@@ -25,11 +25,11 @@ MOST_ACTIVATION_BYTES = 10**9  # that a run takes
 def create(job: Job, file: Path, flags: Sequence[str]) -> int:
     """Runs `swarmweave init` with these flags and those that follow from the settings, and returns its status."""
     job.tokenizer()
-    job.microbatch(0)  # a server that cannot give one should not be found out by the volunteers
+    job.samples(job.firsts[:-1])  # a server that cannot give one should not be found out by the volunteers
     given = {flag.partition("=")[0] for flag in flags}
     if doubled := given & {"--stages", "--microbatches", "--overlap"}:
         raise Error(f"give {min(doubled).removeprefix('--')} in the settings file, and not as a flag")
-    if job.data.index.vocabulary > job.vocabulary:
+    if any(source.index.vocabulary > job.vocabulary for source in job.sources):
         job.check_data()
     weights = _given_weights(flags)
     with tempfile.TemporaryDirectory(prefix="swarmweave-weights-") as folder:
@@ -55,8 +55,9 @@ def _given_weights(flags: Sequence[str]) -> str:
 def _pins(job: Job) -> dict[str, str]:
     """Names what has just been checked, where it comes from a server that could give something else later."""
     pins = {}
-    if "://" in job.settings.data and not job.settings.data_sha256:
-        pins["pinned_data"] = f"{settings.url_mark(job.settings.data)}:{job.data.index.digest()}"
+    served = [source for source in job.sources if "://" in source.place]
+    if any("://" in place and not digest for place, digest in job.settings.sources):
+        pins["pinned_data"] = " ".join(f"{settings.url_mark(each.place)}:{each.index.digest()}" for each in served)
     if not Path(job.settings.model).is_dir():
         pins["revision"] = hubs_config(job.settings.model, job.settings.revision).parent.name
     return pins
@@ -86,22 +87,24 @@ def _pipeline_flags(job: Job) -> dict[str, int]:
 
 def evaluate(job: Job, export: Path | None) -> float:
     """Gives the held-out loss of an export, and writes it there. With none, it is that of the first model."""
-    if not job.data.held_out:
-        raise Error(f"{job.settings.data} has no held-out samples: shard more text, with --held-out above 0")
+    if not (samples := sum(len(source.held_out) for source in job.sources)):
+        raise Error(f"{job.data.place} has no held-out samples: shard more text, with --held-out above 0")
     if not export:
         return held_out_loss(job, trial.first_model(job))
     model = trial.load_export(export.resolve(strict=True))
     if not math.isfinite(loss := held_out_loss(job, model)):
         raise Error(f"the held-out loss of {export} is {loss}")
-    figures = {"loss": loss, "tokens": len(job.data.held_out) * (job.data.index.length - 1)}
-    (export / EVALUATION).write_text(json.dumps(figures | {"data_sha256": job.data.index.digest()}) + "\n")
+    figures = {"loss": loss, "tokens": samples * (job.data.index.length - 1)}
+    digests = " ".join(source.index.digest() for source in job.sources)
+    (export / EVALUATION).write_text(json.dumps(figures | {"data_sha256": digests}) + "\n")
     return loss
 
 
 @torch.no_grad()
 def held_out_loss(job: Job, model: torch.nn.Module) -> float:
     model.to(device := best_device()).eval()
-    samples, total = job.data.held_out, 0.0
-    for tokens in torch.from_numpy(samples.take(range(len(samples)))).to(device).split(job.settings.rows):
+    parts = [source.held_out for source in job.sources if source.held_out]
+    samples, total = torch.cat([torch.from_numpy(part.take(range(len(part)))) for part in parts]), 0.0
+    for tokens in samples.to(device).split(job.settings.rows):
         total += causal_lm.loss(model(input_ids=tokens, use_cache=False).logits, tokens)[0].item() * len(tokens)
     return total / len(samples)

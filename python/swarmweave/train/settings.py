@@ -34,6 +34,20 @@ def _one_of(*words: str) -> Rule:
     return Rule("one of " + ", ".join(f'"{word}"' for word in words), lambda value: value in words)
 
 
+def _one_or_more(rule: Rule) -> Rule:
+    return Rule(
+        f"{rule.wanted}, or a list of those",
+        lambda value: bool(value) and all(map(rule.allows, value)) if isinstance(value, list) else rule.allows(value),
+    )
+
+
+def _is_mixture(rows: Any) -> bool:
+    if not isinstance(rows, list) or not all(isinstance(row, list) and all(map(_is_number, row)) for row in rows):
+        return False
+    starts = [row[0] for row in rows if any(row[1:])]
+    return starts[:1] == [0] and len(starts) == len(rows) and starts == sorted(set(starts))
+
+
 TEXT = Rule("some text in quotes", lambda value: isinstance(value, str) and bool(value.strip()))
 SWITCH = Rule("true or false", lambda value: isinstance(value, bool))
 NUMBER = Rule("a number from 0 up", _is_number)
@@ -43,8 +57,12 @@ BETAS = Rule(
     "two numbers below 1, such as [0.9, 0.95]",
     lambda value: isinstance(value, list) and [_is_number(beta, 1) for beta in value] == [True, True],
 )
-PIN = Rule("what `init` wrote", lambda value: bool(re.fullmatch("[0-9a-f]{16}:[0-9a-f]{64}", str(value))))
+PIN = Rule("what `init` wrote", lambda value: bool(re.fullmatch("([0-9a-f]{16}:[0-9a-f]{64} ?)+", str(value))))
 DIGEST = Rule("the 64 digits that `shard` printed", lambda value: bool(re.fullmatch("[0-9a-fA-F]{64}", str(value))))
+MIXTURE = Rule(
+    "rows such as [[0, 7, 3], [1e9, 1, 1]]: a count of tokens, rising from 0, and then each source's weight",
+    _is_mixture,
+)
 LENGTHS = {"tokens": "steps", "warmup_tokens": "warmup_steps", "decay_tokens": "decay_steps"}
 
 
@@ -53,12 +71,13 @@ class Settings:
     """docs/trainer.md says what each means."""
 
     model: Annotated[str, TEXT]
-    data: Annotated[str, TEXT]
+    data: Annotated[str | tuple[str, ...], _one_or_more(TEXT)]
     steps: Annotated[int, _whole(1)]
     learning_rate: Annotated[float, RATE]
     revision: Annotated[str, TEXT] = "main"
     pretrained: Annotated[bool, SWITCH] = True
-    data_sha256: Annotated[str, DIGEST] = ""
+    data_sha256: Annotated[str | tuple[str, ...], _one_or_more(DIGEST)] = ""
+    mixture: Annotated[tuple[tuple[float, ...], ...], MIXTURE] = ()
     pinned_data: Annotated[str, PIN] = ""
     seed: Annotated[int, _whole(0)] = 0
     stages: Annotated[int, _whole(1)] = 1
@@ -85,6 +104,12 @@ class Settings:
     saved_config: str = ""  # no setting, but the file that `init` has left beside them, if it is there
 
     @property
+    def sources(self) -> list[tuple[str, str]]:
+        """Each one's place, and its digest if that is known."""
+        places = _listed(self.data)
+        return list(zip(places, _listed(self.data_sha256 or ("",) * len(places)), strict=True))
+
+    @property
     def counts_tokens(self) -> bool:
         return any(getattr(self, name) for name in LENGTHS)
 
@@ -109,6 +134,10 @@ class Settings:
         return self.final_share + (1 - self.final_share) * left
 
 
+def _listed(value: str | tuple[str, ...]) -> tuple[str, ...]:
+    return (value,) if isinstance(value, str) else value
+
+
 def read(path: Path) -> Settings:
     """Reads a file, from whose own folder the folders that it names are found."""
     try:
@@ -123,14 +152,20 @@ def read(path: Path) -> Settings:
         raise Error(f'{path} is not TOML, whose lines are like data = "tokens": {error}{line}') from error
     except Error as error:
         raise Error(f"{path}: {error}") from None
-    model, data = (path.absolute().parent / Path(name).expanduser() for name in (settings.model, settings.data))
-    place, _, digest = settings.pinned_data.partition(":")
+
+    def found(name: str) -> Path:
+        return path.absolute().parent / Path(name).expanduser()
+
+    def as_given(values: list[str]) -> str | tuple[str, ...]:
+        return values[0] if len(values) == 1 else tuple(values)
+
+    pins = dict(pin.split(":") for pin in re.findall(r"\w{16}:\w{64}", settings.pinned_data))
     return dataclasses.replace(
         settings,
-        data_sha256=settings.data_sha256 or (digest if place == url_mark(settings.data) else ""),
+        data=as_given([place if "://" in place else str(found(place)) for place, _ in settings.sources]),
+        data_sha256=as_given([digest or pins.get(url_mark(place), "") for place, digest in settings.sources]),
         saved_config=str(saved) if (saved := config_beside(path, settings)).is_file() else "",
-        model=str(model) if model.is_dir() else settings.model,
-        data=settings.data if "://" in settings.data else str(data),
+        model=str(model) if (model := found(settings.model)).is_dir() else settings.model,
     )
 
 
@@ -174,7 +209,12 @@ def _parse(given: dict[str, Any]) -> Settings:
     given = given | ({"steps": 0} if "tokens" in given else {})
     if missing := [f.name for f in dataclasses.fields(Settings) if f.default is MISSING and f.name not in given]:
         raise Error(f"add a line for each of: {', '.join(missing)}")
-    settings = Settings(**{name: kinds[name].__origin__(value) for name, value in given.items()})
+    settings = Settings(**{name: _converted(value, kinds[name].__origin__) for name, value in given.items()})
+    count = len(_listed(settings.data))
+    if settings.data_sha256 and len(_listed(settings.data_sha256)) != count:
+        raise Error(f"data has {count} sources: give data_sha256 a digest for each, in the same order")
+    if {len(row) - 1 for row in settings.mixture or [(0, 1)]} != {count}:
+        raise Error(f"data has {count} sources: give each a weight in every row, as in mixture = {[[0] + [1] * count]}")
     if not settings.counts_tokens:
         settings.check_lengths()
     if (settings.schedule == "wsd") != bool(given.keys() & {"decay_steps", "decay_tokens"}):
@@ -182,3 +222,9 @@ def _parse(given: dict[str, Any]) -> Settings:
     if settings.stages == 1 and settings.codec != "none":
         raise Error("codec is for what passes between stages: set stages, or leave it out")
     return settings
+
+
+def _converted(value: Any, kind: Any) -> Any:
+    if isinstance(value, list):
+        return tuple(tuple(item) if isinstance(item, list) else item for item in value)
+    return value if isinstance(value, str) else kind(value)

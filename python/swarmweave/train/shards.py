@@ -81,7 +81,7 @@ class Data:
     """The shards in a folder, or under a URL. With a digest, it refuses any other index."""
 
     def __init__(self, place: str, digest: str = "") -> None:
-        source = sources.at(place)
+        self.place, source = place, sources.at(place)
         self.index = source.read(INDEX, functools.partial(_checked_index, place, digest))
         self.training = Samples(place, source, self.index, self.index.training)
         self.held_out = Samples(place, source, self.index, self.index.held_out)
