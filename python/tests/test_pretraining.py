@@ -1,7 +1,7 @@
 """The ready trainer's recipe, against one plain process that knows nothing of it."""
 
-import contextlib
 import collections
+import contextlib
 import functools
 import random
 import threading

@@ -71,6 +71,12 @@ def test_settings_as_notepad_saves_them(tmp_path):
     assert repr(settings.read(tmp_path / "a.toml")) == repr(settings.read(tmp_path / "b.toml"))
 
 
+def test_a_beta_may_be_written_as_0(folder):
+    (folder / "train.toml").write_text(SETTINGS + "betas = [0, 0.9]")
+    part = Job(settings.read(folder / "train.toml")).build(0, torch.device("cpu"))
+    assert part.optimizer.defaults["betas"] == (0, 0.9)
+
+
 def test_the_rate_warms_up_and_decays():
     share = settings.Settings("", "", 104, 1.0, warmup_steps=4).rate_share
     assert [share(updates) for updates in (0, 3, 4, 54, 104, 999)] == pytest.approx([0.25, 1, 1, 0.55, 0.1, 0.1])

@@ -122,7 +122,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
     )
     differing_in = _differences(peer, stage.part, built[-1])
     _check_step_size(job, differing_in, peer.edition or 0)
-    job.reshuffles = not _has_later_data(differing_in, peer.edition or 0)
+    job.reshuffles = not _has_later_data(job, differing_in, peer.edition or 0)
     # The edition of the last update, if ours is to take over from it. Only a step's tasks tell the place in the data.
     unchecked = [differing_in(stage.part.edition)] if stage.steps and stage.part.edition != peer.edition else []
     while stage.steps < settings.steps:
@@ -157,25 +157,31 @@ def _check_step_size(job: Job, differing_in: Differences, editions: int) -> None
 
 def _check_mixture(job: Job, earlier: dict[str, str], place: int) -> None:
     """Refuses an edition in which a source of a mixture would not go on from the sample that it has come to."""
-    if not (described := earlier.get("mixture", job.agreed.get("mixture", ""))) and len(job.sources) == 1:
+    if not (described := _mixture_in(job, earlier)) and len(job.sources) == 1:
         return
-    counts = itertools.zip_longest(Mixture.decode(str(described)).counts(place), job.mixture.counts(place), fillvalue=0)
+    counts = itertools.zip_longest(Mixture.decode(described).counts(place), job.mixture.counts(place), fillvalue=0)
     for index, (given, ours) in enumerate(counts):
         if given != ours or (given and earlier.keys() & {"seed", f"data.{index}" if index else "data"}):
             raise Error(
-                "these settings would repeat or skip samples: keep the seed, the sources' order and the mixture's rows, "
+                "these settings would repeat or skip samples: keep the seed, the sources and the mixture's rows, "
                 f"add any source at the end, and add a row for {place * (job.data.index.length - 1)} tokens or later"
             )
 
 
-def _has_later_data(differing_in: Differences, editions: int) -> bool:
+def _has_later_data(job: Job, differing_in: Differences, editions: int) -> bool:
     """Such data begins at any place, so its first pass is a whole one only if all its epochs have one order.
 
-    What came under an older release keeps that one's orders. Its editions name no tokenizer.
+    What came under an older release keeps that one's orders. Its editions name no tokenizer. A mixture keeps its orders
+    too, as one with other data is refused.
     """
     return TOKENIZER in differing_in(NO_EDITION) and any(
-        TOKENIZER not in earlier and earlier.keys() & {"data", "seed"} for earlier in map(differing_in, range(editions))
+        TOKENIZER not in earlier and earlier.keys() & {"data", "seed"} and not _mixture_in(job, earlier)
+        for earlier in map(differing_in, range(editions))
     )
+
+
+def _mixture_in(job: Job, earlier: dict[str, str]) -> str:
+    return earlier.get("mixture", str(job.agreed.get("mixture", "")))
 
 
 def _report(receipt: Receipt | None, own_part: str = "") -> None:

@@ -27,7 +27,7 @@ class Mixture:
         return json.dumps(self.rows)
 
     def weights_at(self, place: int) -> Sequence[float]:
-        return self.rows[bisect.bisect_right(self.rows, place, key=lambda row: row[0]) - 1][1:]
+        return self.rows[bisect.bisect_right([row[0] for row in self.rows], place) - 1][1:]
 
     def counts(self, place: int) -> list[int]:
         """How many samples each source has given before a place."""

@@ -226,5 +226,5 @@ def _parse(given: dict[str, Any]) -> Settings:
 
 def _converted(value: Any, kind: Any) -> Any:
     if isinstance(value, list):
-        return tuple(tuple(item) if isinstance(item, list) else item for item in value)
+        return tuple(_converted(item, float) for item in value)  # torch refuses betas such as (0, 0.9)
     return value if isinstance(value, str) else kind(value)
