@@ -107,7 +107,7 @@ func (c *Coordinator) tendCheckpoints(t *term) {
 		c.log.Warn("the archive has computed another state than the volunteers, so the run pauses: see `swarmweave status`",
 			"stage", pause.Objection.Compared.Stage, "step", pause.Objection.Compared.Step, "difference", pause.Objection.Detail)
 	case pause.Harm != nil:
-		c.log.Warn("the model keeps getting worse while a suspect counts, so the run pauses: see `swarmweave status`", "step", pause.Harm.Step)
+		c.log.Warn("the model keeps getting worse, and a volunteer may be the cause, so the run pauses: see `swarmweave status`", "step", pause.Harm.Step)
 	default:
 		return
 	}

@@ -58,7 +58,6 @@ func (r *Record) framerOf(record *pb.Guard_Record) string {
 
 // harms says why the guard has paused the run, until the organiser resumes it.
 func (r *Record) harms() []string {
-	const mostNamed = 5
 	if !r.lastPlan.GetControls().GetIsHarmUnanswered() {
 		return nil
 	}
@@ -66,16 +65,28 @@ func (r *Record) harms() []string {
 	if harm.IsOfNorms {
 		what = "gradients' norm, which stands in as the trainers tell no loss,"
 	}
+	var causes []string
+	if len(harm.Suspects) > 0 {
+		causes = append(causes, "with "+r.nameSome(harm.Suspects, "other suspect")+" counting in full")
+	}
+	if len(harm.Dominant) > 0 {
+		causes = append(causes, "with most of a stage's work done by "+r.nameSome(harm.Dominant, "other peer")+", which the rest do too little to check")
+	}
+	return []string{fmt.Sprintf("The guard has paused the run: the %s has kept rising since step %d, from %.4g to %.4g, %s. "+
+		"Put out whoever is at fault with `swarmweave revoke`, or else lower the learning rate. Then %s, and run `swarmweave resume`.",
+		what, harm.GoodStep, harm.From, harm.To, strings.Join(causes, ", and "), r.wayBackTo(harm.GoodStep))}
+}
+
+func (r *Record) nameSome(ids []uint64, other string) string {
+	const mostNamed = 5
 	var names []string
-	for _, id := range harm.Suspects[:min(len(harm.Suspects), mostNamed)] {
+	for _, id := range ids[:min(len(ids), mostNamed)] {
 		names = append(names, r.nameOf(id))
 	}
-	if more := len(harm.Suspects) - len(names); more > 0 {
-		names = append(names, counted(more, "other suspect"))
+	if more := len(ids) - len(names); more > 0 {
+		names = append(names, counted(more, other))
 	}
-	return []string{fmt.Sprintf("The guard has paused the run: the %s has kept rising since step %d, from %.4g to %.4g, with %s counting in full. "+
-		"Put out whoever is at fault with `swarmweave revoke`, or else lower the learning rate. Then %s, and run `swarmweave resume`.",
-		what, harm.GoodStep, harm.From, harm.To, strings.Join(names, " and "), r.wayBackTo(harm.GoodStep))}
+	return strings.Join(names, " and ")
 }
 
 func (r *Record) nameOf(id uint64) string {

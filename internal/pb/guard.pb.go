@@ -297,7 +297,8 @@ func (x *Guard) GetHarm() *Harm {
 	return nil
 }
 
-// A Harm is a loss that has kept rising while suspects counted. The run pauses for it.
+// A Harm is a loss that has kept rising while suspects counted, or peers that outweigh the rest of their stages.
+// The run pauses for it.
 type Harm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It was found in this step. The loss was last low in the good one, and has risen from the one figure to the other.
@@ -308,6 +309,7 @@ type Harm struct {
 	// The figures are norms, as the trainers tell no loss.
 	IsOfNorms     bool     `protobuf:"varint,5,opt,name=is_of_norms,json=isOfNorms,proto3" json:"is_of_norms,omitempty"`
 	Suspects      []uint64 `protobuf:"fixed64,6,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
+	Dominant      []uint64 `protobuf:"fixed64,605,rep,packed,name=dominant,proto3" json:"dominant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Harm) GetIsOfNorms() bool {
 func (x *Harm) GetSuspects() []uint64 {
 	if x != nil {
 		return x.Suspects
+	}
+	return nil
+}
+
+func (x *Harm) GetDominant() []uint64 {
+	if x != nil {
+		return x.Dominant
 	}
 	return nil
 }
@@ -689,6 +698,8 @@ type Guard_Record struct {
 	// A running mean of its loss, and what that was when the stage's began to rise.
 	Loss       *float32 `protobuf:"fixed32,564,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
 	LossBefore *float32 `protobuf:"fixed32,565,opt,name=loss_before,json=lossBefore,proto3,oneof" json:"loss_before,omitempty"`
+	// In a pipeline: a running mean of its part of the stage's average, by weight times norm.
+	Sway float32 `protobuf:"fixed32,605,opt,name=sway,proto3" json:"sway,omitempty"`
 	// Running means of its agreement and of that figure's square, and how many steps they have had.
 	Agreement        float32 `protobuf:"fixed32,4,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	AgreementSquared float32 `protobuf:"fixed32,5,opt,name=agreement_squared,json=agreementSquared,proto3" json:"agreement_squared,omitempty"`
@@ -826,6 +837,13 @@ func (x *Guard_Record) GetLoss() float32 {
 func (x *Guard_Record) GetLossBefore() float32 {
 	if x != nil && x.LossBefore != nil {
 		return *x.LossBefore
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetSway() float32 {
+	if x != nil {
+		return x.Sway
 	}
 	return 0
 }
@@ -1247,7 +1265,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xaa\x0f\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xbf\x0f\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -1259,7 +1277,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
 	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x121\n" +
 	"\x05trend\x18\xb0\x04 \x01(\v2\x1a.swarmweave.v1.Guard.TrendR\x05trend\x12(\n" +
-	"\x04harm\x18\xb1\x04 \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x1a\xc7\x06\n" +
+	"\x04harm\x18\xb1\x04 \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x1a\xdc\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -1275,7 +1293,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\asurplus\x18\xb3\x04 \x01(\x02R\asurplus\x12\x18\n" +
 	"\x04loss\x18\xb4\x04 \x01(\x02H\x01R\x04loss\x88\x01\x01\x12%\n" +
 	"\vloss_before\x18\xb5\x04 \x01(\x02H\x02R\n" +
-	"lossBefore\x88\x01\x01\x12\x1c\n" +
+	"lossBefore\x88\x01\x01\x12\x13\n" +
+	"\x04sway\x18\xdd\x04 \x01(\x02R\x04sway\x12\x1c\n" +
 	"\tagreement\x18\x04 \x01(\x02R\tagreement\x12+\n" +
 	"\x11agreement_squared\x18\x05 \x01(\x02R\x10agreementSquared\x12\x1a\n" +
 	"\bmeasured\x18\x06 \x01(\rR\bmeasured\x12\x16\n" +
@@ -1321,14 +1340,15 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\thigh_step\x18\n" +
 	" \x01(\x04R\bhighStep\x12\x14\n" +
 	"\x05rises\x18\v \x01(\rR\x05risesB\x10\n" +
-	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\x97\x01\n" +
+	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\xb4\x01\n" +
 	"\x04Harm\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1b\n" +
 	"\tgood_step\x18\x02 \x01(\x04R\bgoodStep\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x02R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x02R\x02to\x12\x1e\n" +
 	"\vis_of_norms\x18\x05 \x01(\bR\tisOfNorms\x12\x1a\n" +
-	"\bsuspects\x18\x06 \x03(\x06R\bsuspects\"\xbf\x01\n" +
+	"\bsuspects\x18\x06 \x03(\x06R\bsuspects\x12\x1b\n" +
+	"\bdominant\x18\xdd\x04 \x03(\x06R\bdominant\"\xbf\x01\n" +
 	"\bSighting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bbackward\x18\x02 \x01(\bR\bbackward\x12\"\n" +

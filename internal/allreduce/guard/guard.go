@@ -3,7 +3,7 @@
 // A gradient counts whole or not at all, so that an honest run makes the steps of one process. Within a step, one that is large for
 // its stage raises an alarm, and a wild one is also left out. A result that its members do not bear out is made again by other owners.
 // Across steps, alarms add up, and a key with too many is suspended. What honest work can look like only names a suspect,
-// and the run pauses if the loss then keeps rising.
+// and the run pauses if the loss keeps rising beside one, or beside a member that is too heavy for the rest to check.
 //
 // Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
 // is in its receipt. Journals 117, 118, 151, 152, 335 and 560 have the trials behind the figures.
@@ -105,7 +105,7 @@ func New(number uint64, last *pb.Guard) *Step {
 func (s *Step) Adopt(record *pb.Guard_Record) {
 	if (record.AlarmStep > 0 || IsSuspect(record)) && s.records[record.Id] == nil {
 		record = pb.ShallowCopy(record)
-		record.Steps, record.Weight, record.LogSize, record.LogNorm, record.Loss = 0, 0, 0, nil, nil
+		record.Steps, record.Weight, record.LogSize, record.LogNorm, record.Loss, record.Sway = 0, 0, 0, nil, nil, 0
 		s.records[record.Id] = record
 	}
 }

@@ -31,7 +31,7 @@ type volunteer struct {
 	mean            func(values []float32)
 	measures        func(*pb.Measures)
 	sources         guard.Sources
-	isOut           bool
+	isOut, isIdle   bool
 }
 
 // A stage plays whole rounds with real vectors, of one chunk for each peer.
@@ -93,6 +93,9 @@ func (s *stage) handIn() (peers []guard.Peer, gradients [][]float32) {
 			v.gradient(values)
 		}
 		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values), Loss: v.loss, Sources: v.sources, IsPipelined: s.isPipelined}
+		if v.isIdle {
+			p.Weight, p.Norm, p.Loss = 0, 0, nil
+		}
 		if v.norm != nil {
 			p.Norm = v.norm(p.Norm)
 		}

@@ -19,7 +19,7 @@ const (
 	leastRise = 0.05
 )
 
-// noteHarm follows the stage's loss. If that keeps rising while any stage has suspects that could raise it, the next guard says so.
+// noteHarm follows the stage's loss. If that keeps rising while any stage has a member that could be raising it, the next guard says so.
 func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record, outcome Outcome) {
 	next.Trend, next.Harm = s.last.GetTrend(), s.last.GetHarm()
 	value, isOfNorms, isKnown := middleOf(peers)
@@ -42,8 +42,8 @@ func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record
 	if !hasRisen || t.Rises < tellingRises || isATrade(peers, records, value) || (isOfNorms && t.High < wildFactor*t.Low) {
 		return
 	}
-	if suspects := s.harmful(peers, records, outcome); suspects != nil {
-		next.Harm = &pb.Harm{Step: s.number, GoodStep: t.LowStep, From: t.Low, To: t.High, IsOfNorms: isOfNorms, Suspects: suspects}
+	if suspects, dominant := s.harmful(peers, records, outcome); suspects != nil || dominant != nil {
+		next.Harm = &pb.Harm{Step: s.number, GoodStep: t.LowStep, From: t.Low, To: t.High, IsOfNorms: isOfNorms, Suspects: suspects, Dominant: dominant}
 		t.Rises = 0 // if the organiser resumes, it takes as many again
 	}
 }
@@ -118,13 +118,40 @@ func isATrade(peers []Peer, records []*pb.Guard_Record, middle float64) bool {
 	return change < 0
 }
 
-// harmful lists the suspects whose work may raise a loss. Zeros cannot, and a false weight on a true gradient only adds noise.
-func (s *Step) harmful(peers []Peer, records []*pb.Guard_Record, outcome Outcome) (ids []uint64) {
+// noteSway follows each member's part of a pipeline's average. The quickest may be dealt nearly all the microbatches. It then
+// steers the stage, and no angle shows which way, as the others have too little to hold against it. A stage's only member is not judged.
+func noteSway(peers []Peer, records []*pb.Guard_Record, w weighing) {
+	pulls, all, members := make([]float64, len(peers)), 0.0, 0
+	for seat, p := range peers {
+		if found := w.members[seat]; p.IsPipelined && found.hasSize {
+			pulls[seat] = p.Weight * math.Exp(found.logNorm)
+		}
+		if all += pulls[seat]; p.IsMember {
+			members++
+		}
+	}
+	for seat, record := range records {
+		switch {
+		case members < 2:
+			record.Sway = 0
+		case all > 0 && !math.IsInf(all, 0):
+			record.Sway = toward(record.Sway, pulls[seat]/all, 1.0/memorySteps)
+		}
+	}
+}
+
+// harmful lists the suspects whose work may raise a loss, and the other members that outweigh all the rest of their stages.
+// Zeros cannot raise it, and a false weight on a true gradient only adds noise.
+func (s *Step) harmful(peers []Peer, records []*pb.Guard_Record, outcome Outcome) (suspects, dominant []uint64) {
 	add := func(record *pb.Guard_Record) {
 		offence, _ := Suspicion(record)
 		isHarmless := slices.Contains([]pb.Offence{pb.Offence_OFFENCE_UNSPECIFIED, pb.Offence_OFFENCE_ZEROS, pb.Offence_OFFENCE_WEIGHT}, offence)
-		if !isHarmless && !outcome.Revoked[record.Id] {
-			ids = append(ids, record.Id)
+		switch {
+		case outcome.Revoked[record.Id]:
+		case !isHarmless:
+			suspects = append(suspects, record.Id)
+		case record.Sway > 0.5:
+			dominant = append(dominant, record.Id)
 		}
 	}
 	for seat, record := range records {
@@ -134,10 +161,10 @@ func (s *Step) harmful(peers []Peer, records []*pb.Guard_Record, outcome Outcome
 	}
 	for _, g := range outcome.Elsewhere {
 		for _, record := range g.GetRecords() {
-			if record.SeatedStep+blockSteps >= s.number {
+			if !IsSuspect(record) || record.SeatedStep+blockSteps >= s.number {
 				add(record)
 			}
 		}
 	}
-	return ids
+	return suspects, dominant
 }

@@ -126,6 +126,61 @@ func TestTheStageWithTheLossFindsHarmForAnotherStagesSuspect(t *testing.T) {
 	}
 }
 
+// lopsided has a first member that is dealt all of a pipeline stage's microbatches, so that no angle can be measured.
+func lopsided(t *testing.T, factor float32, members int) *stage {
+	s := newStage(t, slices.Repeat([]float64{4}, members)...)
+	s.isPipelined, s.volunteers[0].gradient = true, times(factor)
+	for _, v := range s.volunteers[1:] {
+		v.isIdle = true
+	}
+	return s
+}
+
+func TestALossThatKeepsRisingWhileOnePeerSteersAStageIsHarm(t *testing.T) {
+	besideZeros := lopsided(t, -1, 3)
+	besideZeros.volunteers[1] = &volunteer{samples: 8, owns: true, gradient: times(0)}
+	ofTwo := lopsided(t, -1, 2)
+	ofTwo.volunteers[1].samples, ofTwo.volunteers[1].isIdle = 1, false
+	for name, s := range map[string]*stage{"beside idle ones": lopsided(t, -1, 3), "beside zeros": besideZeros, "of two": ofTwo} {
+		harms := s.learn(turn+20, rising, rising)
+		if len(harms) != 1 || !slices.Equal(harms[0].Dominant, []uint64{1}) || harms[0].Suspects != nil {
+			t.Errorf("%s: it finds %v", name, harms)
+		}
+	}
+}
+
+func TestTheStageWithTheLossFindsWhoSteersAnother(t *testing.T) {
+	first, last := lopsided(t, -1, 3), withFault(t, 1)
+	for _, v := range first.volunteers {
+		v.loss = nil
+	}
+	var harms []*pb.Harm
+	for range turn + 20 {
+		last.isPipelined, first.elsewhere, last.elsewhere = true, []*pb.Guard{last.last}, []*pb.Guard{first.last}
+		harms = slices.Concat(harms, first.learn(1, nil, nil), last.learn(1, rising, rising))
+	}
+	if len(harms) != 1 || !slices.Equal(harms[0].Dominant, []uint64{1}) {
+		t.Errorf("they find %v", harms)
+	}
+}
+
+func TestAPeerThatSteersAStageIsNoHarmByItself(t *testing.T) {
+	spikes := func(steps float64) float64 { return 3 + 20*math.Exp(-math.Mod(steps+29, 30)/10) }
+	shared, ownData := withFault(t, 1), lopsided(t, 1, 3)
+	shared.isPipelined, ownData.isPipelined = true, false
+	for name, harms := range map[string][]*pb.Harm{
+		"a flat loss":         lopsided(t, 1, 3).learn(turn+100, flat, flat),
+		"spikes":              lopsided(t, 1, 3).learn(turn+100, spikes, spikes),
+		"an only member":      lopsided(t, 1, 1).learn(turn+100, rising, rising),
+		"work that is shared": shared.learn(turn+100, rising, rising),
+		"no pipeline":         ownData.learn(turn+100, rising, rising),
+	} {
+		if harms != nil {
+			t.Errorf("%s: it finds %v", name, harms)
+		}
+	}
+}
+
 func TestNormsStandInForLossesThatNobodyTells(t *testing.T) {
 	for growth, isHarm := range map[float32]bool{0.02: false, 0.2: true} {
 		s := newStage(t, 4, 4, 4, 4)

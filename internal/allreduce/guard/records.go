@@ -75,6 +75,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 		}
 	}
 	s.noteEvidence(peers, records, agreed)
+	noteSway(peers, records, w)
 	s.noteHarm(next, peers, records, outcome)
 	next.Suspensions = slices.DeleteFunc(slices.Clone(s.last.GetSuspensions()), outcome.Lifted)
 	for seat, record := range records {
@@ -155,7 +156,7 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
 	case s.hasTooManyAlarms(record) && MainCause(record) == 0:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
-	case record.Steps > 0 || record.AlarmStep > 0 || record.OddSteps > 0 || record.Measured > 0:
+	case record.Steps > 0 || record.AlarmStep > 0 || record.OddSteps > 0 || record.Measured > 0 || record.Sway > 0:
 		next.Records = append(next.Records, record)
 	}
 }
