@@ -16,7 +16,7 @@ const (
 	Idle     = "idle"     // nothing is wrong, but nobody trains
 	Paused   = "paused"   // by the organiser
 	Stopped  = "stopped"  // likewise
-	Finished = "finished" // the trainers have ended of their own accord, and left
+	Finished = "finished" // the trainers have ended of their own accord
 	Strained = "strained" // steps commit, but something needs a look
 	Stalled  = "stalled"  // steps do not commit
 )
@@ -77,7 +77,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 // finish is the health of a run that nobody trains any more as it is done, or nil.
 func (r *Record) finish(o Overview) *Health {
 	switch {
-	case slices.ContainsFunc(o.Stages, func(stage Stage) bool { return stage.Members > 0 }):
+	case !r.glance.GetAllFinished() && slices.ContainsFunc(o.Stages, func(stage Stage) bool { return stage.Members > 0 }):
 		return nil
 	case r.glance.GetStopped():
 		return stoppedBefore(o.Step)
@@ -113,6 +113,7 @@ func (r *Record) idleness(now time.Time, o Overview) []string {
 	switch quietS := now.Sub(r.activeAt).Seconds(); {
 	case o.Peers[Member]+o.Peers[Out]+o.Peers[Waiting] == 0:
 		return []string{"No peer is here. Hand out an invite: `swarmweave invite` prints one."}
+	case slices.ContainsFunc(o.Stages, func(stage Stage) bool { return stage.awaits != "" }): // that is why its trainers wait
 	case r.activeAt.IsZero() && len(r.rounds) == 0:
 		return []string{"No trainer has handed anything in yet."}
 	case !r.activeAt.IsZero() && quietS > max(o.DeadlineS, 3*r.longestPauseS()):

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -117,4 +118,17 @@ func TestSuspectsAreNamed(t *testing.T) {
 			t.Errorf("its line is %+v", p.Standing)
 		}
 	})
+}
+
+func TestTrainersAreNotBlamedWhileTheirStageWaits(t *testing.T) {
+	r := staged.New(1, 3)
+	train(r, 10, falling, nil)
+	r.Now = r.Now.Add(time.Hour)
+	r.Show()
+	wantHealth(t, r, observe.Idle, "have their scripts restarted")
+	r.Glance.Stages[0].Awaits = "it has no second disk"
+	r.Show()
+	if wantHealth(t, r, observe.Stalled, "no second disk"); len(r.Overview().Health.Concerns) != 1 {
+		t.Errorf("it says %q", r.Overview().Health.Concerns)
+	}
 }

@@ -129,6 +129,10 @@ func TestVerdicts(t *testing.T) {
 		{observe.Stalled, "over twice its deadline", func(r *staged.Run) { r.Work(241) }},
 		{observe.Stalled, "Stage 1 has no peer", func(r *staged.Run) { r.Glance.Stages[1].Seats = nil; r.Show() }},
 		{observe.Healthy, "", func(r *staged.Run) { r.Glance.Finished = true; r.Show() }}, // others may go on
+		{observe.Finished, "", func(r *staged.Run) { // one stage's peers run on
+			r.Glance.Finished, r.Glance.AllFinished, r.Glance.Stages[1].Seats = true, true, nil
+			r.Show()
+		}},
 		{observe.Finished, "ended their scripts after step 1", func(r *staged.Run) { finish(r) }},
 		{observe.Finished, "", func(r *staged.Run) { finish(r); r.Glance.Finished = false; r.Show() }}, // a new leader
 		{observe.Stalled, "has no peer", func(r *staged.Run) { finish(r); r.Glance.Finished = false; r.Glance.Stages[0].Step++; r.Show() }},

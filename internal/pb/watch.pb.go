@@ -89,6 +89,8 @@ type Glance struct {
 	Coordinators []string `protobuf:"bytes,8,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// Most members of the last committed step have said that it was their last.
 	Finished bool `protobuf:"varint,9,opt,name=finished,proto3" json:"finished,omitempty"`
+	// So has every member that is left, though its peer may run on.
+	AllFinished bool `protobuf:"varint,605,opt,name=all_finished,json=allFinished,proto3" json:"all_finished,omitempty"`
 	// The organiser has said so. Without peers, no plan comes to say it.
 	Stopped       bool `protobuf:"varint,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -205,6 +207,13 @@ func (x *Glance) GetCoordinators() []string {
 func (x *Glance) GetFinished() bool {
 	if x != nil {
 		return x.Finished
+	}
+	return false
+}
+
+func (x *Glance) GetAllFinished() bool {
+	if x != nil {
+		return x.AllFinished
 	}
 	return false
 }
@@ -879,7 +888,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd6\x11\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xfa\x11\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -893,7 +902,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x05relay\x18\xe6\x01 \x01(\v2\x1b.swarmweave.v1.Glance.RelayR\x05relay\x12*\n" +
 	"\x10without_trainers\x18\xe7\x01 \x01(\rR\x0fwithoutTrainers\x12\"\n" +
 	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x12\x1a\n" +
-	"\bfinished\x18\t \x01(\bR\bfinished\x12\x18\n" +
+	"\bfinished\x18\t \x01(\bR\bfinished\x12\"\n" +
+	"\fall_finished\x18\xdd\x04 \x01(\bR\vallFinished\x12\x18\n" +
 	"\astopped\x18\n" +
 	" \x01(\bR\astopped\x1a\x82\x01\n" +
 	"\x04Link\x12\x12\n" +

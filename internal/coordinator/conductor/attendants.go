@@ -59,6 +59,8 @@ func (s *stage) callAttendants(now time.Time) {
 		role, needsOwners := noRole, ownerless && attending < mostCandidates
 		isWanted := needsOwners || seat.role == reserve || seat.onlyAggregates()
 		switch {
+		case members > 0 && disks+inGroup[seat.group] < warrant.LeastDisks && s.mayLendDisk(now, seat):
+			role = witness
 		case !s.mayAttend(now, seat):
 		case isWanted && seat.isFitToOwn() && !seat.isOutFor(pb.Drop_REASON_TOO_SLOW):
 			role, seat.wasReserve = reserve, true
@@ -97,7 +99,18 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 	default:
 		return false
 	}
-	return seat.isHome() && seat.cutOff == nil && seat.absence(now) == nil
+	return seat.isAtHand(now)
+}
+
+func (s *seat) isAtHand(now time.Time) bool {
+	return s.isHome() && s.cutOff == nil && s.absence(now) == nil
+}
+
+// mayLendDisk is for a seat whose input the conductor has refused, and which otherwise has no say. Without its disk, a production
+// stage of two would wait out the deadline, and abort, for one wild gradient.
+func (s *stage) mayLendDisk(now time.Time, seat *seat) bool {
+	isRefused := seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && !seat.isOutForUnnamedInput()
+	return isRefused && s.isProduction() && !s.archives.CountFor(now, s.archived()) && seat.isAtHand(now) && s.mayWitness(seat)
 }
 
 // mayWitness leaves out a peer that needs its link to catch up.

@@ -24,6 +24,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	}
 	glance.Stopped = c.controls.GetState() == pb.Controls_STATE_STOPPED
 	glance.Finished = members > 0 && 2*c.ending.Finishers() > members
+	glance.AllFinished = glance.Finished && c.ending.Others() == 0
 	for _, v := range c.volunteers {
 		if v.seat != nil && v.onlyAggregates() && v.silence(now) == nil {
 			glance.WithoutTrainers++
@@ -87,7 +88,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	if s.isProduction() || s.count(func(seat *seat) bool { return seat.last.GetHasTrainer() }) > 0 {
 		glance.Awaits = s.awaits
 	}
-	glance.Awaits = cmp.Or(s.whyNoSettings(now), glance.Awaits, s.whyPausing(now))
+	glance.Awaits = cmp.Or(s.whyNoSettings(now), glance.Awaits, s.whyStranded(now), s.whyPausing(now))
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()

@@ -78,6 +78,14 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	return "a production run keeps each step on two disks, and the stage has no second: " + cure
 }
 
+// whyStranded is for a production round that has lost its second disk after it began. It waits for that one until its deadline.
+func (s *stage) whyStranded(now time.Time) string {
+	if !s.isProduction() || !s.isOpen() || !s.started() || s.elapsed(now) < keepers.SilentAfter {
+		return ""
+	}
+	return s.whyTooFewDisks(now, 0)
+}
+
 // whyUnseconded is empty unless the results that wait for a second computation have reached their bound.
 // A pipeline's step that has begun goes on in all stages: see holdsMicrobatches.
 func (s *stage) whyUnseconded() string {

@@ -49,6 +49,30 @@ func TestNoStepOfAProductionRunCommitsToOneDisk(t *testing.T) {
 	}
 }
 
+func TestARoundThatLosesItsSecondDiskSaysWhyItWaits(t *testing.T) {
+	s := inProduction(newScript(t, fastLink, fastLink))
+	s.peers[0].sketch = sketchOf(1)
+	s.play(time.Second, func(i int) *pb.Progress {
+		p := s.holding(i)
+		p.OnDisk = false
+		return p
+	})
+	s.peers[1].dead = true
+	s.play(10*time.Second, s.holding)
+	s.expectWait("add a volunteer")
+}
+
+func TestAPeerWhoseInputIsAbsurdIsStillTheSecondDisk(t *testing.T) {
+	s := inProduction(newScript(t, fastLink, fastLink))
+	s.peers[0].norm, s.peers[1].norm = 1, 1
+	s.play(scriptedDeadline, s.holding)
+	s.nextStep()
+	s.peers[0].handedInAt, s.peers[1].handedInAt, s.peers[1].norm = s.now, s.now, 1e8
+	if s.play(scriptedDeadline/2, s.holding); len(s.outcome.GetMembers()) != 1 || !s.outcome.DropOf(2).GetOnDisk() {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 func TestTwoMembersNeedNoArchive(t *testing.T) {
 	s := inProduction(newScript(t, fastLink, fastLink))
 	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 {

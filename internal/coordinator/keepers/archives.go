@@ -129,8 +129,8 @@ func (a *Archives) Objection(now time.Time, stage int, undone checkpoint.Rollbac
 // Glance shows them to those who watch the run.
 func (a *Archives) Glance(now time.Time) (all []*pb.ArchiveGlance_Archive) {
 	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
-		if counted := a.Counted(); len(counted) > 0 && !slices.Contains(counted, id) {
-			continue // it has been replaced
+		if counted := a.Counted(); a.revoked[id] || (len(counted) > 0 && !slices.Contains(counted, id)) {
+			continue // it is barred for good, or has been replaced
 		}
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{

@@ -16,3 +16,12 @@ func TestAnArchiveThatHasLeftIsShownOnlyWhileNoOtherCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestARevokedArchiveIsNotShown(t *testing.T) {
+	a, now := NewArchives(1, nil), time.Unix(1e9, 0)
+	a.Hear(now, 1, &pb.Report{Number: 1, Archive: &pb.ArchiveReport{}})
+	a.Revoke(1)
+	if shown := a.Glance(now); shown != nil {
+		t.Errorf("it shows %v, so the organiser is told to start it again", shown)
+	}
+}

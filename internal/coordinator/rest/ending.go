@@ -11,6 +11,7 @@ import (
 type Ending struct {
 	committed uint64
 	finishers int // those that have left are soon forgotten
+	others    int // members that may go on
 	isOver    bool
 }
 
@@ -28,6 +29,9 @@ func (e *Ending) IsOver() bool { return e.isOver }
 
 // Finishers counts the trainers that have called the last committed step their last, though they may have left.
 func (e *Ending) Finishers() int { return e.finishers }
+
+// Others counts the members whose trainers have not.
+func (e *Ending) Others() int { return e.others }
 
 // Watch takes the number of stages, one's last receipt, and all the trainers.
 func (e *Ending) Watch(stages int, last *pb.Receipt, trainers []Trainer) {
@@ -50,6 +54,6 @@ func (e *Ending) Watch(stages int, last *pb.Receipt, trainers []Trainer) {
 			others++
 		}
 	}
-	e.finishers = max(e.finishers, finished)
+	e.finishers, e.others = max(e.finishers, finished), others
 	e.isOver = isConfirmed && e.finishers >= max(others+1, stages)
 }
