@@ -42,8 +42,8 @@ func compareBatches(step Step) (why string, inquire crew.Inquiry) {
 			return fmt.Sprintf("stage %d has counted a microbatch twice", position%len(step.Stages)), batch.WhoOverlaps
 		}
 		if lacked, extra := batches[0].CountWithout(batch.Set), batch.CountWithout(batches[0].Set); lacked+extra > 0 {
-			return fmt.Sprintf("the stages have counted different microbatches: stage %d lacks %d of stage 0's %d, and has %d others",
-				position%len(step.Stages), lacked, count, extra), crew.WhoSplit
+			return fmt.Sprintf("the stages have counted different microbatches: stage 0 has %d, stage %d has %d, and they share %d",
+				count, position%len(step.Stages), batch.CountWithout(), count-lacked), crew.WhoSplit
 		}
 	}
 	if 2*count < int(first.Microbatches) {
