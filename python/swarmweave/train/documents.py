@@ -1,8 +1,13 @@
-"""Reads the documents of a corpus's files, and counts the records that have none."""
+"""Reads the documents of a corpus's files, and counts the records that have none.
+
+Trainers import this too, among the packages that their run's code has pinned. An earlier release's pins lack pyarrow
+and zstd, so those are imported where they are used.
+"""
 
 import bz2
 import csv
 import gzip
+import importlib
 import io
 import itertools
 import json
@@ -14,16 +19,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
 
-from pyarrow import ArrowException, parquet
-
 from ..errors import Error
 from . import forms
 from .forms import Form
-
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
 
 READ_CHARACTERS = 1 << 16
 ROWS_AT_ONCE = 1024
@@ -34,12 +32,21 @@ FAIR_SAMPLE = 1000
 # A record's text, or a file's text in the portions in which it is read.
 Document = str | Iterator[str]
 
+
+def _zstd() -> Any:
+    return importlib.import_module("compression.zstd" if sys.version_info >= (3, 14) else "backports.zstd")
+
+
+def _open_zstd(*arguments: Any) -> Any:
+    return _zstd().open(*arguments)
+
+
 _UNPACKERS: dict[str, Callable[..., Any]] = {
     ".gz": gzip.open,
     ".bz2": bz2.open,
     ".xz": lzma.open,
-    ".zst": zstd.open,
-    ".zstd": zstd.open,
+    ".zst": _open_zstd,
+    ".zstd": _open_zstd,
 }
 
 
@@ -142,6 +149,8 @@ class Reader:
             raise Error(f"{path} has a quotation mark that is not closed or doubled: {error}") from error
 
     def _parquet_rows(self, path: Path, file: IO[bytes]) -> Iterator[tuple[int, object]]:
+        from pyarrow import ArrowException, parquet
+
         try:
             table = parquet.ParquetFile(file)
             if self.column not in table.schema_arrow.names:
@@ -170,5 +179,5 @@ def _checked(path: Path, read: Callable[[], str]) -> Iterator[str]:
     except UnicodeError as error:
         kinds = ", ".join([".parquet", *_UNPACKERS])
         raise Error(f"{path} is not text in UTF-8, nor named as one of {kinds}: save, unpack or name it so") from error
-    except (OSError, EOFError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
+    except (OSError, EOFError, zlib.error, lzma.LZMAError, _zstd().ZstdError) as error:
         raise Error(f"{path} cannot be unpacked or read: {error}") from error
