@@ -52,18 +52,29 @@ type contents struct {
 	alarmed bool
 }
 
-// verifyFile is for a database that nobody writes to.
+// errRewritten is no damage: without a snapshot, bbolt reuses a version's pages once it has committed the next.
+var errRewritten = errors.New("the database was written to while it was being checked")
+
+// verifyFile needs no help from etcd.
 func verifyFile(path string) (*contents, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, damaged("the database", err)
 	}
 	defer file.Close()
+	return verifyNewest(file)
+}
+
+func verifyNewest(file io.ReaderAt) (*contents, error) {
 	head, err := boltfile.NewestHead(file)
 	if err != nil {
 		return nil, damaged("the database", err)
 	}
-	return verifyDatabase(file, head)
+	c, err := verifyDatabase(file, head)
+	if since, sinceErr := boltfile.NewestHead(file); err != nil && sinceErr == nil && since != head {
+		return nil, errRewritten
+	}
+	return c, err
 }
 
 func verifyDatabase(file io.ReaderAt, head boltfile.Head) (*contents, error) {

@@ -126,6 +126,41 @@ func TestNoFlippedBitChangesAnythingUnnoticed(t *testing.T) {
 	t.Logf("%d flips were found, and %d changed nothing that is used", found, harmless)
 }
 
+// A slowReader lets something happen once the file's heads have been read.
+type slowReader struct {
+	*os.File
+	meanwhile func()
+}
+
+func (r slowReader) ReadAt(to []byte, offset int64) (int, error) {
+	if offset >= 2*int64(os.Getpagesize()) {
+		r.meanwhile()
+	}
+	return r.File.ReadAt(to, offset)
+}
+
+func TestADatabaseThatIsWrittenToUnderASlowLookIsNotDamaged(t *testing.T) {
+	t.Parallel()
+	n := stoppedLedger(t)
+	database := testkit.Must(bolt.Open(n.databasePath(), 0o600, &bolt.Options{NoSync: true}))
+	defer database.Close()
+	file := testkit.Must(os.Open(n.databasePath()))
+	defer file.Close()
+	rewrite := func() {
+		for range 5 {
+			testkit.Check(t, database.Update(func(tx *bolt.Tx) error {
+				keys := tx.Bucket(schema.Key.Name())
+				name, value := keys.Cursor().Last()
+				return keys.Put(bytes.Clone(name), bytes.Clone(value))
+			}))
+		}
+	}
+	if _, err := verifyNewest(slowReader{file, rewrite}); !errors.Is(err, errRewritten) {
+		t.Errorf("the look ends with %v", err)
+	}
+	testkit.Must(verifyNewest(file))
+}
+
 // The pages are sound, and so is every record that is left.
 func TestEveryMissingRecordIsNoticed(t *testing.T) {
 	t.Parallel()

@@ -781,6 +781,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A sound ledger on a slow disk was taken for damaged](a-busy-ledger-passes-for-damaged.md)
 - [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
 - [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)
 - [Peers that were stopped together could not see each other's saves, and left no last checkpoint](a-lingering-leaver-hides-its-save.md)
