@@ -278,5 +278,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Trying to break the new step](600-breaking-the-step.md)
 - [Attacking the arguments](603-attacking-the-arguments.md)
 - [Reading the changed tests](604-reading-the-changed-tests.md)
+- [An organiser's trial of production](605-an-organisers-trial.md)
 - [Invites that last, and that stay spent](620-invites-that-last.md)
 - [A user's round: hooks, rates, streams and files](602-a-users-round.md)
