@@ -99,8 +99,8 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
 
     def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
         before = stage.microbatches_before(step)
-        if unchecked:
-            _check_mixture(job, unchecked[0], before * settings.rows)
+        for earlier in unchecked:
+            _check_mixture(job, earlier, before * settings.rows)
             unchecked.clear()
         tokens = fetch(before + microbatch).result()
         return {"input_ids": tokens}, tokens
