@@ -281,3 +281,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [An organiser's trial of production](605-an-organisers-trial.md)
 - [Invites that last, and that stay spent](620-invites-that-last.md)
 - [A user's round: hooks, rates, streams and files](602-a-users-round.md)
+- [A volunteer builds only its stage](610-only-its-stage.md)
+- [A trainer and the servers that it needs](611-servers-that-fail.md)
+- [A current recipe, as settings](612-a-current-recipe.md)
+- [A mixture of sources](613-a-mixture-of-sources.md)
