@@ -24,6 +24,8 @@ Two stages of three and two, `--noise 0.05`, no archive. The flipped peer's two 
 | Now | 32, with no name | 3.17, 4.27 |
 | Now, all honest, and one with 73% of the stage's work | none in 200 steps | |
 
+An honest pipeline of two stages of three, with two steps at 30 times the rate, was not paused in 150 steps.
+
 After the pause, `status` named the step to rewind to, which the volunteers still had. The loss was then 3.17 again.
 With even shares, the flipped peer was named in 18 steps, and in 12 beside zeros. Neither run's loss rose in 150 steps, so neither was paused.
 
