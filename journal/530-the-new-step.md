@@ -21,7 +21,7 @@ The table is then a function of the ledger alone. There is nothing to list, so a
 It has a price: no hop adapts by itself to a worker that is slower than was thought. Three rules take that place, and 532 measures them.
 A deal gives less to whoever lags in the open steps. A worker whose rate falls in mid-step is told to shed cells.
 And a seat that keeps the oldest step waiting, with work queued while another of its stage is done, is timed: what it shows limits its rate, by 15% less with each step.
-Rates that are wrong by up to 30% for good cost 7% of the tokens. Whether routing by hops would have lost less was not measured.
+Rates that are wrong by up to 30% for good cost 6% of the tokens. Uplinks that collapse unknown to the conductor cost up to 43%. Whether routing by hops would have lost less was not measured.
 
 The design's other departures:
 

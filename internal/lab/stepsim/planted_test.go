@@ -65,7 +65,7 @@ var plantedBugs = []struct {
 			}
 		`),
 	}},
-	{name: "a new leader divides a set anew", breaks: "in two sums|stands still", scope: "one stage of three", edits: edits{
+	{name: "a new leader divides a set anew", breaks: "in two sums|honest", scope: "one stage of three", edits: edits{
 		in("queue.go", "			s.apply(entry.Number, r)", `if !isOwn && len(r.Fences) > 0 {
 				r.Grants = nil
 			}
