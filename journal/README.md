@@ -275,6 +275,10 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A safe member cannot be promised beside a bound on the noise](585-a-safe-member-and-the-noise.md)
 - [Files that are no prose, and models that cannot be counted](590-files-that-are-no-prose.md)
 - [Where the time goes, with 640 volunteers](591-where-the-time-goes.md)
+- [The new step: one table, made of the ledger](530-the-new-step.md)
+- [Searching and simulating the new step](531-searching-the-step.md)
+- [What a death costs the new step](532-what-a-death-costs.md)
+- [Wiring the new step in](533-wiring-the-step-in.md)
 - [Trying to break the new step](600-breaking-the-step.md)
 - [Attacking the arguments](603-attacking-the-arguments.md)
 - [Reading the changed tests](604-reading-the-changed-tests.md)
