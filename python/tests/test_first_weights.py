@@ -109,8 +109,14 @@ def test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give(sw
 def forging(forge):
     """Has a trainer change the first state that it makes, and then load that as it would any other."""
     load = Part.load
+
+    def load_and_forge(part, path):
+        load(part, path)
+        if part.module.state_dict():  # the optimizer's rehearsal has no model
+            forge(part)
+
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Part, "load", lambda part, path: (load(part, path), forge(part)))
+        patch.setattr(Part, "load", load_and_forge)
         patch.setattr(Part, "load_first", lambda part, path, *_, **__: load(part, path), raising=False)
         yield
 
