@@ -289,3 +289,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A trainer and the servers that it needs](611-servers-that-fail.md)
 - [A current recipe, as settings](612-a-current-recipe.md)
 - [A mixture of sources](613-a-mixture-of-sources.md)
+- [A key for code](621-a-key-for-code.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 )
 
@@ -50,9 +51,10 @@ type setCommand struct {
 	RecipeFrom         *string        `env:"-" placeholder:"PEER" help:"Begin a new edition, with the settings of the next script that is started at this peer. For published code, use publish."`
 	Edition            *uint64        `env:"-" placeholder:"NUMBER" help:"Go on with the code and the recipe of an earlier edition, or call off the one that is coming."`
 	LeastVersion       *string        `env:"-" placeholder:"VERSION" help:"Peers of an older release of swarmweave end, and say so."`
-	Production         bool           `env:"-" help:"End a trial, or an earlier release's terms: a step then needs two disks, and an export two computations."`
+	Production         bool           `env:"-" help:"End a trial, or an earlier release's terms: a step then needs two disks, an export two computations, and code a key of its own."`
 	// This one has, as init's settings often name it. It only confirms a number, and counts only with --production.
 	Coordinators *uint32 `placeholder:"1" help:"With --production, in a run that has one: accept that receipts rest on its machine."`
+	codeKeyFlag
 }
 
 func (c setCommand) Run(ctx context.Context, cli *kong.Context) error {
@@ -72,7 +74,22 @@ func (c setCommand) Run(ctx context.Context, cli *kong.Context) error {
 	if c.Guard != nil {
 		change.Unguarded = new(*c.Guard == "off")
 	}
-	return c.change(ctx, change, "That holds from")
+	if err := c.change(ctx, change, "That holds from"); err != nil || !c.Production {
+		return err
+	}
+	if err := c.moveKeyOut(ctx); err != nil {
+		return fmt.Errorf("the run is in production, but its coordinators can still sign code (%w): run `swarmweave rekey`", err)
+	}
+	return nil
+}
+
+// moveKeyOut does nothing if the run has a key for its code.
+func (c setCommand) moveKeyOut(ctx context.Context) error {
+	var handovers identity.Handovers
+	if err := askCoordinator(ctx, c.Dir, coordinator.HandoversPath, &handovers); err != nil || len(handovers) > 0 {
+		return err
+	}
+	return rekeyCommand{controlFlags: c.controlFlags, codeKeyFlag: c.codeKeyFlag}.Run(ctx)
 }
 
 // change prints its effect, and the step at which that begins.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 type initCommand struct {
@@ -68,9 +70,10 @@ type initCommand struct {
 	Placement string `group:"Pipeline" default:"planned" enum:"planned,random" help:"Whether peers get their stages by the cost model (planned) or by chance (random)."`
 
 	inviteLimits
+	codeKeyFlag
 }
 
-func (c *initCommand) Run() error {
+func (c *initCommand) Run(ctx context.Context) error {
 	terms := c.terms()
 	if terms == pb.Terms_TERMS_PRODUCTION && c.Coordinators == 0 {
 		return cmp.Or(ledger.CheckAddress(c.Address), fmt.Errorf("say how many coordinators this run will have: --coordinators 3 survives the loss of any one. %s "+
@@ -96,7 +99,7 @@ func (c *initCommand) Run() error {
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
 	}
 	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave volunteer INVITE`, where INVITE is:")
-	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).print()
+	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).print(ctx)
 }
 
 func (c *initCommand) terms() pb.Terms {
@@ -110,10 +113,32 @@ func inMilliseconds(d time.Duration) uint32 {
 	return uint32(min(max(0, d.Milliseconds()), math.MaxUint32))
 }
 
+// found makes the ledger. In production, or if a file is named, code gets a key of its own.
+func (c *initCommand) found(settings *pb.Settings) error {
+	if _, err := ledger.ReadAddress(c.Dir); err == nil || settings.Terms != pb.Terms_TERMS_PRODUCTION && c.CodeKey == "" {
+		return ledger.Init(c.Dir, c.Address, settings) // which refuses a folder that has a run
+	}
+	path, err := c.keyPath(c.Dir)
+	if err = cmp.Or(err, checkVacant(path)); err != nil {
+		return err
+	}
+	authority := identity.NewAuthority()
+	key := authority.CodeKey().Next(nil)
+	_ = os.MkdirAll(filepath.Dir(path), 0o700) // Save says what is wrong
+	if err := key.Save(path); err != nil {
+		return err
+	}
+	if err := ledger.InitAs(authority, key.Handovers, c.Dir, c.Address, settings); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	announceKey(key, path)
+	return nil
+}
+
 // create makes the coordinator's folder, with the ledger and any first weights.
 func (c *initCommand) create(settings *pb.Settings) error {
 	if c.Weights == "" {
-		return ledger.Init(c.Dir, c.Address, settings)
+		return c.found(settings)
 	}
 	weights, err := firstweights.Open(c.Weights)
 	if err != nil {
@@ -129,11 +154,11 @@ func (c *initCommand) create(settings *pb.Settings) error {
 	there, err := firstweights.Load(c.Dir, settings.Weights, io.Discard)
 	if err == nil {
 		there.Close() // it may be the organiser's own, with more in it than a copy would have
-		return ledger.Init(c.Dir, c.Address, settings)
+		return c.found(settings)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s has other weights, or cannot be read: move it, or choose another --dir", filepath.Join(c.Dir, firstweights.FileName))
 	}
-	if err := ledger.Init(c.Dir, c.Address, settings); err != nil {
+	if err := c.found(settings); err != nil {
 		return err
 	}
 	if err := weights.Save(c.Dir); err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -21,6 +23,7 @@ type inviteCommand struct {
 	Archive bool    `xor:"holder" help:"Print instead the secret with which an archive joins. It cannot sign code or change the run."`
 	Person  *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
 	inviteLimits
+	newCodeKeyFlag
 }
 
 type inviteLimits struct {
@@ -35,15 +38,15 @@ func (l *inviteLimits) Validate() error {
 	return nil
 }
 
-func (c *inviteCommand) Run(cli *kong.Context) error {
+func (c *inviteCommand) Run(ctx context.Context, cli *kong.Context) error {
 	isLimit := func(p *kong.Path) bool { return p.Flag != nil && (p.Flag.Name == "expires" || p.Flag.Name == "uses") }
 	if (c.Coordinator || c.Archive) && (c.Person != nil || slices.ContainsFunc(cli.Path, isLimit)) {
 		return errors.New("what --coordinator or --archive prints is nobody's and has no limits: leave out --person, --expires and --uses")
 	}
-	return c.print()
+	return c.print(ctx)
 }
 
-func (c *inviteCommand) print() error {
+func (c *inviteCommand) print(ctx context.Context) error {
 	token, err := ledger.ReadToken(c.Dir)
 	if err != nil {
 		return err
@@ -57,6 +60,9 @@ func (c *inviteCommand) print() error {
 		expires = time.Now().Add(c.Expires)
 	}
 	invite := identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin(), Ticket: token.Authority.SignTicket(expires, c.Uses)}
+	if invite.CodeKey, err = c.codeKey(ctx, invite.Pin); err != nil {
+		return err
+	}
 	if c.Archive {
 		invite.Ticket = token.Authority.SignTicketWithID(identity.ArchiveTicket, time.Time{}, 0)
 	} else if c.Person != nil {
@@ -68,4 +74,23 @@ func (c *inviteCommand) print() error {
 	}
 	_, err = fmt.Println(invite.Encode())
 	return err
+}
+
+// codeKey is the one that the folder trusts, or zero for the run's own.
+func (c *inviteCommand) codeKey(ctx context.Context, run identity.Pin) (none identity.Pin, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var handovers identity.Handovers
+	_ = askCoordinator(ctx, c.Dir, coordinator.HandoversPath, &handovers) // an invite needs no running coordinator
+	trust, err := identity.TrustFile{Dir: c.Dir, Run: run, Accepted: string(c.NewCodeKey)}.Follow(handovers)
+	switch {
+	case err != nil:
+		return none, err
+	case !trust.Knows(handovers):
+		return none, errors.New("the run names a key for its code to which the old one has not handed over. If you ran `swarmweave rekey --lost`, " +
+			"give what that printed as --new-code-key. If not, somebody else has the run's key: start a new run")
+	case trust.HasOwnKey():
+		return trust.Key, nil
+	}
+	return none, nil
 }

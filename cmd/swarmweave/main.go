@@ -43,6 +43,7 @@ type commands struct {
 	Init          initCommand          `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
 	Invite        inviteCommand        `cmd:"" help:"Print another invite for volunteers."`
 	Publish       publishCommand       `cmd:"" help:"Sign a folder of code for the run, so that volunteers need only the invite."`
+	Rekey         rekeyCommand         `cmd:"" help:"Replace the key that signs a run's code, or move it off the coordinators."`
 	Pause         pauseCommand         `cmd:"" help:"Hold a run before its next step. Trainers wait."`
 	Resume        resumeCommand        `cmd:"" help:"Let a paused or stopped run go on."`
 	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`

@@ -20,6 +20,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/internal/volunteer/python"
 )
@@ -28,6 +29,7 @@ type publishCommand struct {
 	Folder  string   `arg:"" type:"path" help:"The folder with the run's code and its requirements.txt."`
 	Command []string `arg:"" passthrough:"partial" script:"" help:"What volunteers run in it, such as: python train.py."`
 	controlFlags
+	codeKeyFlag
 	By      string   `required:"" placeholder:"NAME" help:"Whose code it is. Volunteers are shown this."`
 	Python  string   `safeguard:"" placeholder:"VERSION" help:"The Python to run it on, such as 3.12. The default is: any from 3.11 on."`
 	Exclude []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Also leave out files and folders with such a name or path, as '*.csv' or data. Hidden files and keys always are."`
@@ -46,11 +48,15 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	key, err := c.present(c.Dir, token)
+	if err != nil {
+		return err
+	}
 	code, selection, err := c.gather(ctx)
 	if err != nil {
 		return err
 	}
-	signed, err := code.Sign(token.Authority)
+	signed, err := code.Sign(key)
 	if err != nil {
 		return err
 	}
@@ -63,11 +69,11 @@ func (c publishCommand) Run(ctx context.Context) error {
 	for _, name := range selection.Opaque {
 		fmt.Printf(" left out  %s (no text: --include sends it)\n", observe.Printable(name))
 	}
-	fmt.Print("\n", describe(code, bundle.Digest(signed), token.Authority.Pin()))
+	fmt.Print("\n", describe(code, bundle.Digest(signed), key.Trust()))
 	if c.DryRun {
 		return nil
 	}
-	if err := c.store(ctx, code, signed); err != nil {
+	if err := c.store(ctx, code, key, signed); err != nil {
 		return err
 	}
 	digest := sha256.Sum256(signed)
@@ -75,12 +81,15 @@ func (c publishCommand) Run(ctx context.Context) error {
 }
 
 // store waits a little for the socket, as a run's first code is published just after its coordinator is started.
-func (c publishCommand) store(ctx context.Context, code bundle.Code, signed []byte) error {
+func (c publishCommand) store(ctx context.Context, code bundle.Code, key *identity.CodeKey, signed []byte) error {
 	const startTakes, retryAfter = 10 * time.Second, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, 4*askPatience)
 	defer cancel()
 	for began := time.Now(); ; time.Sleep(retryAfter) {
 		err := c.checkSettings(ctx, code)
+		if err == nil {
+			err = c.handOver(ctx, key)
+		}
 		if err == nil {
 			err = local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.BundlesPath, signed, new(string))
 		}

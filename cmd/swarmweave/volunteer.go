@@ -18,7 +18,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/volunteer"
-	"github.com/commonweal/swarmweave/internal/volunteer/launcher"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -106,7 +105,7 @@ func (c volunteerCommand) chooseTrainer(ctx context.Context, v *volunteer.Volunt
 		return err
 	}
 	if !c.AcceptCode {
-		published.Ask = func(ctx context.Context, offer launcher.Offer) error { return c.ask(ctx, offer, config.Invite.Pin) }
+		published.Ask = c.ask
 	}
 	v.Ask = func(ctx context.Context) error {
 		return peer.WithFolder(c.Dir, func() error { return published.Offer(ctx) })

@@ -27,12 +27,14 @@ type codeFlags struct {
 	// Off by default, as other versions than the pinned ones may compute other numbers. It saves the download of the packages.
 	// Give it where they do not fit the machine, as with a GPU that needs its own build (journal/212-published-code.md).
 	OwnPython string `placeholder:"PATH" type:"relativepath" help:"Run the published code with this Python and the packages that it has, and install nothing."`
+	newCodeKeyFlag
 }
 
 // launcher returns one that asks nobody.
 func (f codeFlags) launcher(config peer.Config, env []string, output io.Writer) (l *launcher.Launcher, err error) {
 	l = &launcher.Launcher{
-		Run: config.Invite.Pin, Source: peer.Bundles{Config: config}, Status: peerStatus, Env: env, Output: output, Log: config.Log,
+		Run: config.Invite.Pin, CodeKey: config.Invite.CodeKey, NewCodeKey: string(f.NewCodeKey),
+		Source: peer.Bundles{Config: config}, Status: peerStatus, Env: env, Output: output, Log: config.Log,
 	}
 	if l.Dir, err = filepath.Abs(filepath.Join(config.Dir, quota.CodeFolder)); err != nil || f.OwnPython == "" {
 		return l, err
@@ -48,10 +50,10 @@ func (f codeFlags) launcher(config peer.Config, env []string, output io.Writer) 
 var pinned = regexp.MustCompile(`(?m)^[^-\s]`)
 
 // describe tells the organiser and the volunteer the same.
-func describe(code bundle.Code, digest string, run identity.Pin) string {
+func describe(code bundle.Code, digest string, trust identity.Trust) string {
 	return fmt.Sprintf("Code       %.12s: %d files and %d pinned packages\nBy         %s\nRun's key  %s\nCommand    %s\n",
 		digest, len(code.Files), len(pinned.FindAllString(code.Requirements, -1)),
-		observe.Printable(code.By), run.Fingerprint(), observe.Printable(strings.Join(code.Command, " ")))
+		observe.Printable(code.By), trust.Key.Fingerprint(), observe.Printable(strings.Join(code.Command, " ")))
 }
 
 const consentNote = `Read it in %s
@@ -60,8 +62,8 @@ The signature is that of the invite's run, whose organiser chose the name above.
 can do all that you can on this machine, and so can any that this run publishes later.
 `
 
-func (c volunteerCommand) ask(ctx context.Context, offer launcher.Offer, run identity.Pin) error {
-	fmt.Fprint(os.Stderr, describe(offer.Code, offer.Digest, run))
+func (c volunteerCommand) ask(ctx context.Context, offer launcher.Offer) error {
+	fmt.Fprint(os.Stderr, describe(offer.Code, offer.Digest, offer.Trust))
 	fmt.Fprintf(os.Stderr, consentNote, offer.Dir)
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return errors.New("nothing was run, as nobody can be asked here: to accept this run's code, give --accept-code")

@@ -1,4 +1,4 @@
-// Package bundle is a run's code as it travels: the run's signature, and then a zip archive of a manifest and a folder.
+// Package bundle is a run's code as it travels: a signature, and then a zip archive of a manifest and a folder.
 package bundle
 
 import (
@@ -62,7 +62,7 @@ func Digest(bundle []byte) string {
 }
 
 // Sign makes a bundle. The same code and key give the same bytes.
-func (c Code) Sign(authority *identity.Authority) ([]byte, error) {
+func (c Code) Sign(key *identity.CodeKey) ([]byte, error) {
 	manifest, err := json.Marshal(c.Manifest)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (c Code) Sign(authority *identity.Authority) ([]byte, error) {
 	if _, err := read(packed.Bytes()); err != nil { // what a volunteer would refuse is not signed
 		return nil, err
 	}
-	return append(authority.SignCode(sha256.Sum256(packed.Bytes())), packed.Bytes()...), nil
+	return append(key.SignCode(sha256.Sum256(packed.Bytes())), packed.Bytes()...), nil
 }
 
 func add(archive *zip.Writer, name string, file File) error {
@@ -99,10 +99,11 @@ func (f File) mode() fs.FileMode {
 	return 0o600
 }
 
-// Countersignature is what a run with another key puts before a bundle to make it its own, or nil if the first did not sign it.
+// Countersignature is what a run with another key puts before a bundle to make it its own, or nil if the first does not trust it.
 // The bundle cannot be signed anew, as its digest, which covers the signature, is part of the run's history.
-func Countersignature(bundle []byte, first identity.Pin, next *identity.Authority) []byte {
-	if _, isSigned := unwrap(bundle, first); !isSigned {
+func Countersignature(bundle []byte, first identity.Trust, next *identity.Authority) []byte {
+	inner, isSigned := unwrap(bundle, first.Key)
+	if !isSigned && !isVouchedFor(Digest(bundle), first) && !isVouchedFor(Digest(inner), first) {
 		return nil
 	}
 	return next.SignCode(sha256.Sum256(bundle))
@@ -113,16 +114,21 @@ func unwrap(bundle []byte, run identity.Pin) (inner []byte, isSigned bool) {
 	return bundle[cut:], run.SignedCode(sha256.Sum256(bundle[cut:]), bundle[:cut])
 }
 
-// Open reads a bundle, but only if it has this digest and this run's signature or countersignature. All its errors are ErrRefused.
-func Open(bundle []byte, digest string, run identity.Pin) (Code, error) {
-	packed, isSigned := unwrap(bundle, run)
+func isVouchedFor(digest string, by identity.Trust) bool {
+	return slices.ContainsFunc(by.Editions, func(sum [sha256.Size]byte) bool { return hex.EncodeToString(sum[:]) == digest })
+}
+
+// Open reads a bundle, but only if it has this digest, and the trusted key has signed it, countersigned it or vouched for it.
+// All its errors are ErrRefused.
+func Open(bundle []byte, digest string, trust identity.Trust) (Code, error) {
+	packed, isSigned := unwrap(bundle, trust.Key)
 	if Digest(packed) == digest {
-		packed, _ = unwrap(packed, run)
+		packed, _ = unwrap(packed, trust.Key)
 	} else if Digest(bundle) != digest {
 		return Code{}, fmt.Errorf("%w: it has been changed since it was published as %.12s", ErrRefused, digest)
 	}
-	if !isSigned {
-		return Code{}, fmt.Errorf("%w: it is not signed with the run's key %s", ErrRefused, run.Fingerprint())
+	if !isSigned && !isVouchedFor(digest, trust) {
+		return Code{}, fmt.Errorf("%w: it is not signed with the run's key for code, %s", ErrRefused, trust.Key.Fingerprint())
 	}
 	code, err := read(packed)
 	if err != nil {

@@ -36,20 +36,20 @@ func wantError(t *testing.T, err error, words string) {
 
 func TestOnlyWhatTheRunSignedOpens(t *testing.T) {
 	code := codeWith(map[string]File{"train.py": {[]byte("print(1)"), false}, "tools/go.sh": {[]byte("#!/bin/sh"), true}})
-	signed := testkit.Must(code.Sign(run))
-	if got := testkit.Must(Open(signed, Digest(signed), run.Pin())); !reflect.DeepEqual(got, code) {
+	signed := testkit.Must(code.Sign(run.CodeKey()))
+	if got := testkit.Must(Open(signed, Digest(signed), run.CodeKey().Trust())); !reflect.DeepEqual(got, code) {
 		t.Errorf("got %v", got)
 	}
 	for i := range signed {
 		changed := slices.Clone(signed)
 		changed[i] ^= 1
-		_, err := Open(changed, Digest(signed), run.Pin())
+		_, err := Open(changed, Digest(signed), run.CodeKey().Trust())
 		wantError(t, err, "has been changed")
-		_, err = Open(changed, Digest(changed), run.Pin())
+		_, err = Open(changed, Digest(changed), run.CodeKey().Trust())
 		wantError(t, err, "not signed")
 	}
-	for _, unsigned := range [][]byte{nil, signed[64:], testkit.Must(code.Sign(identity.NewAuthority()))} {
-		_, err := Open(unsigned, Digest(unsigned), run.Pin())
+	for _, unsigned := range [][]byte{nil, signed[64:], testkit.Must(code.Sign(identity.NewAuthority().CodeKey()))} {
+		_, err := Open(unsigned, Digest(unsigned), run.CodeKey().Trust())
 		wantError(t, err, "not signed")
 	}
 }
@@ -67,7 +67,7 @@ func TestEvenASignedBundleStaysInItsFolderAndItsLimits(t *testing.T) {
 		testkit.Must(archive.CreateRaw(header))
 		testkit.Check(t, archive.Close())
 		signed := append(run.SignCode(sha256.Sum256(packed.Bytes())), packed.Bytes()...)
-		if _, err := Open(signed, Digest(signed), run.Pin()); !errors.Is(err, ErrRefused) {
+		if _, err := Open(signed, Digest(signed), run.CodeKey().Trust()); !errors.Is(err, ErrRefused) {
 			t.Errorf("%s: %v", header.Name, err)
 		}
 	}
@@ -154,9 +154,9 @@ func TestWhatIsPastALimitIsNotPublished(t *testing.T) {
 	wantError(t, err, `with "weights" the code has more than 64 MB`)
 	noise := make([]byte, MostBytes)
 	testkit.Must(rand.Read(noise))
-	_, err = codeWith(map[string]File{"noise": {Data: noise}}).Sign(run)
+	_, err = codeWith(map[string]File{"noise": {Data: noise}}).Sign(run.CodeKey())
 	wantError(t, err, "may have 4 MB")
-	_, err = codeWith(map[string]File{"a.py": {}, "A.py": {}}).Sign(run)
+	_, err = codeWith(map[string]File{"a.py": {}, "A.py": {}}).Sign(run.CodeKey())
 	wantError(t, err, "would be one file")
 }
 
@@ -174,14 +174,14 @@ func TestACommandThatNoVolunteerCouldRunIsRefused(t *testing.T) {
 }
 
 func TestATrialOpensOnlyWhatItHasCountersigned(t *testing.T) {
-	signed, trial := testkit.Must(codeWith(nil).Sign(run)), identity.NewAuthority()
-	taken := append(Countersignature(signed, run.Pin(), trial), signed...)
-	testkit.Must(Open(taken, Digest(signed), trial.Pin()))
-	_, err := Open(taken, Digest(signed), run.Pin())
+	signed, trial := testkit.Must(codeWith(nil).Sign(run.CodeKey())), identity.NewAuthority()
+	taken := append(Countersignature(signed, run.CodeKey().Trust(), trial), signed...)
+	testkit.Must(Open(taken, Digest(signed), trial.CodeKey().Trust()))
+	_, err := Open(taken, Digest(signed), run.CodeKey().Trust())
 	wantError(t, err, "not signed")
-	_, err = Open(signed, Digest(signed), trial.Pin())
+	_, err = Open(signed, Digest(signed), trial.CodeKey().Trust())
 	wantError(t, err, "not signed")
-	if Countersignature(signed, trial.Pin(), run) != nil {
+	if Countersignature(signed, trial.CodeKey().Trust(), run) != nil {
 		t.Error("a stranger's code is countersigned")
 	}
 }

@@ -17,6 +17,7 @@ import (
 // A file with one of these is refused and not left out, as the code may need the rest of it.
 var secrets = map[string]*regexp.Regexp{
 	"a run's secret token":   regexp.MustCompile(`secret1_[\w-]{40}`),
+	"a run's code key":       regexp.MustCompile(`codekey1_[\w-]{40}`),
 	"a run's invite":         regexp.MustCompile(`invite1_[\w-]{40}`),
 	"a run's backup":         regexp.MustCompile(`(?s)\APK.*ledger\.db`),
 	"a peer's key":           regexp.MustCompile(`"seed": ?"[\w+/]{43}="`),

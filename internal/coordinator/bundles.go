@@ -24,8 +24,12 @@ func (c *Coordinator) storeBundle(w http.ResponseWriter, r *http.Request) {
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*bundle.MostBytes)).Decode(&signed); err != nil {
 			return "", err
 		}
+		handovers, err := c.ledger.Handovers(ctx)
+		if err != nil {
+			return "", err
+		}
 		digest := bundle.Digest(signed)
-		if _, err := bundle.Open(signed, digest, c.authority.Pin()); err != nil {
+		if _, err := bundle.Open(signed, digest, handovers.Claim(c.authority.Pin())); err != nil {
 			return "", err
 		}
 		return digest, c.ledger.StoreBundle(ctx, digest, signed)
@@ -47,9 +51,13 @@ func (b bundles) Which(ctx context.Context, _ *pb.WhichRequest) (*pb.WhichReply,
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	handovers, err := b.of.ledger.Handovers(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	return &pb.WhichReply{
 		Current: hex.EncodeToString(latest.GetEdition().GetCode()), Coming: hex.EncodeToString(latest.GetComing().GetCode()),
-		Stopped: latest.GetState() == pb.Controls_STATE_STOPPED,
+		Stopped: latest.GetState() == pb.Controls_STATE_STOPPED, Handovers: handovers,
 	}, nil
 }
 

@@ -22,7 +22,7 @@ import (
 // creditEvery is how many glances share one sum of the contributions, for which up to a minute's receipts are read.
 const creditEvery = 20
 
-// invitesEvery is how many share one reading of the invites, of which there may be thousands.
+// invitesEvery is how many share one reading of the key for code and the invites, of which there may be thousands.
 const invitesEvery = 4
 
 // A watcher keeps this coordinator's record of the run. Readers take its lock and never the conductor's, so no
@@ -32,7 +32,8 @@ type watcher struct {
 	*Coordinator
 	shown atomic.Pointer[pb.Glance] // nil unless this coordinator conducts
 
-	invites atomic.Pointer[[]*pb.InviteUse]
+	invites   atomic.Pointer[[]*pb.InviteUse]
+	signsCode atomic.Bool // the run's own key does
 
 	recordMu sync.Mutex
 	record   *observe.Record
@@ -54,6 +55,7 @@ func (w *watcher) run(ctx context.Context) {
 			}
 			if glances%invitesEvery == 0 {
 				w.readInvites(ctx)
+				w.followCodeKey(ctx)
 			}
 			glances++
 		}
@@ -215,6 +217,9 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
 	overview.Terms = observe.DescribeTerms(w.ledger.Settings(), w.controls(context.Background()))
+	if w.signsCode.Load() {
+		overview.Terms = overview.Terms.WithSharedKey()
+	}
 	overview.InTouch = overview.InTouch && w.rollCall.whyWaiting() == ""         // It seats nobody.
 	if hasGlanced := len(overview.Stages) > 0; hasGlanced && !overview.InTouch { // The last conductor's word is out of date.
 		for i, c := range overview.Coordinators {

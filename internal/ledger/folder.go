@@ -17,6 +17,7 @@ import (
 // A folder is a coordinator's directory:
 //
 //	coordinator.json   its address, and the token: the run's authority and the coordinators it knows
+//	code-trust.json    the public key that signs code, unless that is the run's own
 //	ledger.crt, .key   what it shows other members; etcd wants them in files
 //	ledger/            etcd's log and database, and a mark: see birthmark.go
 //	set-aside/         replaced ledgers that are kept: see replaced.go

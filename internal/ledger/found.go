@@ -25,12 +25,20 @@ import (
 )
 
 // Init creates a run, with dir as the folder of its first coordinator, which others reach at address.
+// The run's own key signs its code.
 func Init(dir, address string, settings *pb.Settings) error {
+	return InitAs(identity.NewAuthority(), nil, dir, address, settings)
+}
+
+// InitAs is Init, for a run with this key, which may have handed the signing of code over.
+func InitAs(authority *identity.Authority, handovers identity.Handovers, dir, address string, settings *pb.Settings) error {
 	if err := records.CheckSettings(settings); err != nil {
 		return err
 	}
-	f := &folder{dir: dir, address: address, authority: identity.NewAuthority()}
-	return f.found(nil, func(d records.Database) (uint64, error) { return firstGeneration, records.Found(d, settings) })
+	f := &folder{dir: dir, address: address, authority: authority}
+	return f.found(nil, func(d records.Database) (uint64, error) {
+		return firstGeneration, errors.Join(records.Found(d, settings), records.SetHandovers(d, handovers))
+	})
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
@@ -57,6 +65,7 @@ func (f *folder) found(database io.Reader, edit func(records.Database) (uint64, 
 	}
 	founder := newMember(f.address)
 	var settings *pb.Settings
+	var handovers identity.Handovers
 	prepare := func(store backend.Backend) (raftLog, error) {
 		if err := leaveOnly(founder, store); err != nil {
 			return raftLog{}, err
@@ -67,6 +76,9 @@ func (f *folder) found(database io.Reader, edit func(records.Database) (uint64, 
 		if err == nil {
 			settings, err = records.ReadSettings(unserved{transaction}.Get)
 		}
+		if err == nil {
+			handovers, err = records.ReadHandovers(unserved{transaction})
+		}
 		transaction.Put([]byte(integrity.MarkerKey), integrity.NewMarker(), lease.NoLease)
 		transaction.End()
 		return raftLog{Cluster: newClusterID(generation, settings.GetCoordinators())}, errors.Join(err, keys.Close())
@@ -76,6 +88,10 @@ func (f *folder) found(database io.Reader, edit func(records.Database) (uint64, 
 		return fmt.Errorf("%w: use another backup", err)
 	case err != nil:
 		return fmt.Errorf("cannot create the ledger (%w): check --dir and its free space", err)
+	}
+	// From now on the folder's invites name the key that signs code.
+	if _, err := (identity.TrustFile{Dir: f.dir, Run: f.authority.Pin()}).Follow(handovers); err != nil {
+		return err
 	}
 	f.coordinators, f.alone = []string{f.address}, settings.Coordinators <= 1
 	return f.save()

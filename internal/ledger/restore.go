@@ -50,10 +50,11 @@ func (r Restoration) Restore(path, dir, address string, coordinators uint32) err
 // can neither reach nor be reached by.
 func RestoreTrial(path, dir, address string, coordinators uint32) error {
 	return restore(path, dir, address, coordinators, func(f *folder, d records.Database) error {
-		signer := f.authority.Pin()
+		handovers, err := records.ReadHandovers(d)
+		signer := handovers.Claim(f.authority.Pin())
 		f.authority, f.former = identity.NewAuthority(), nil
 		countersign := func(signed []byte) []byte { return bundle.Countersignature(signed, signer, f.authority) }
-		return errors.Join(records.PrefixBundles(d, countersign), records.SetTerms(d, pb.Terms_TERMS_TRIAL))
+		return errors.Join(err, records.PrefixBundles(d, countersign), records.SetHandovers(d, nil), records.SetTerms(d, pb.Terms_TERMS_TRIAL))
 	})
 }
 

@@ -25,3 +25,11 @@ func DescribeTerms(run *pb.Settings, latest *pb.Controls) Terms {
 	}
 	return Terms{"production", "This run is in production."}
 }
+
+// WithSharedKey is for a run whose own key signs its code, as only a trial's should.
+func (t Terms) WithSharedKey() Terms {
+	if t.Name == "production" {
+		t.Text += " Its coordinators and backups can sign code: `swarmweave rekey` moves that key out."
+	}
+	return t
+}

@@ -66,7 +66,9 @@ type WhichReply struct {
 	// The code of some later step, if the ledger names any.
 	Coming string `protobuf:"bytes,2,opt,name=coming,proto3" json:"coming,omitempty"`
 	// The organiser has ended the run.
-	Stopped       bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// From one key that signs code to the next: see package identity.
+	Handovers     [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,58 @@ func (x *WhichReply) GetStopped() bool {
 	return false
 }
 
+func (x *WhichReply) GetHandovers() [][]byte {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+// Only in the ledger.
+type CodeKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handovers     [][]byte               `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodeKeys) Reset() {
+	*x = CodeKeys{}
+	mi := &file_swarmweave_v1_code_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodeKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodeKeys) ProtoMessage() {}
+
+func (x *CodeKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_code_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodeKeys.ProtoReflect.Descriptor instead.
+func (*CodeKeys) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_code_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CodeKeys) GetHandovers() [][]byte {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
 type PieceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -132,7 +186,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_swarmweave_v1_code_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_code_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +198,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_code_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_code_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +211,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_code_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_code_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PieceRequest) GetDigest() string {
@@ -185,7 +239,7 @@ type BundlePiece struct {
 
 func (x *BundlePiece) Reset() {
 	*x = BundlePiece{}
-	mi := &file_swarmweave_v1_code_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_code_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +251,7 @@ func (x *BundlePiece) String() string {
 func (*BundlePiece) ProtoMessage() {}
 
 func (x *BundlePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_code_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_code_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +264,7 @@ func (x *BundlePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundlePiece.ProtoReflect.Descriptor instead.
 func (*BundlePiece) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_code_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_code_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BundlePiece) GetData() []byte {
@@ -232,12 +286,15 @@ var File_swarmweave_v1_code_proto protoreflect.FileDescriptor
 const file_swarmweave_v1_code_proto_rawDesc = "" +
 	"\n" +
 	"\x18swarmweave/v1/code.proto\x12\rswarmweave.v1\"\x0e\n" +
-	"\fWhichRequest\"X\n" +
+	"\fWhichRequest\"v\n" +
 	"\n" +
 	"WhichReply\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\tR\acurrent\x12\x16\n" +
 	"\x06coming\x18\x02 \x01(\tR\x06coming\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"<\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1c\n" +
+	"\thandovers\x18\x04 \x03(\fR\thandovers\"(\n" +
+	"\bCodeKeys\x12\x1c\n" +
+	"\thandovers\x18\x01 \x03(\fR\thandovers\"<\n" +
 	"\fPieceRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"5\n" +
@@ -260,18 +317,19 @@ func file_swarmweave_v1_code_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_code_proto_rawDescData
 }
 
-var file_swarmweave_v1_code_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_swarmweave_v1_code_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_swarmweave_v1_code_proto_goTypes = []any{
 	(*WhichRequest)(nil), // 0: swarmweave.v1.WhichRequest
 	(*WhichReply)(nil),   // 1: swarmweave.v1.WhichReply
-	(*PieceRequest)(nil), // 2: swarmweave.v1.PieceRequest
-	(*BundlePiece)(nil),  // 3: swarmweave.v1.BundlePiece
+	(*CodeKeys)(nil),     // 2: swarmweave.v1.CodeKeys
+	(*PieceRequest)(nil), // 3: swarmweave.v1.PieceRequest
+	(*BundlePiece)(nil),  // 4: swarmweave.v1.BundlePiece
 }
 var file_swarmweave_v1_code_proto_depIdxs = []int32{
 	0, // 0: swarmweave.v1.Bundles.Which:input_type -> swarmweave.v1.WhichRequest
-	2, // 1: swarmweave.v1.Bundles.Read:input_type -> swarmweave.v1.PieceRequest
+	3, // 1: swarmweave.v1.Bundles.Read:input_type -> swarmweave.v1.PieceRequest
 	1, // 2: swarmweave.v1.Bundles.Which:output_type -> swarmweave.v1.WhichReply
-	3, // 3: swarmweave.v1.Bundles.Read:output_type -> swarmweave.v1.BundlePiece
+	4, // 3: swarmweave.v1.Bundles.Read:output_type -> swarmweave.v1.BundlePiece
 	2, // [2:4] is the sub-list for method output_type
 	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -290,7 +348,7 @@ func file_swarmweave_v1_code_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_code_proto_rawDesc), len(file_swarmweave_v1_code_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A sound peer can still be left out of a step](sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
-- [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
 - [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
@@ -517,6 +516,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: security
 
+- [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Any member could be first with published code's settings](a-member-gives-an-editions-settings.md)
 - [One neighbour in a pipeline could have honest peers suspended](a-neighbour-frames-a-sender.md)

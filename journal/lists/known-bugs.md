@@ -67,7 +67,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestAPeerThatClaimsGreatSpeedSwallowsNothing` |
 | K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | `TestALiarBesideOneReplicaStopsNoCheckpoints` |
 | K63 | fixed | [A restore gives an invite its uses back, and forgets bans for a while](../bugs/a-restore-gives-an-invite-its-uses-back.md) | `TestASpentInviteStaysSpentAfterARestore` |
-| K64 | partly fixed | [A backup can sign code for every volunteer](../bugs/a-backup-can-sign-code.md) | `TestABackupCannotSignCode` |
+| K64 | fixed | [A backup can sign code for every volunteer](../bugs/a-backup-can-sign-code.md) | `TestABackupCannotSignCode` |
 | K65 | fixed | [Invites and tokens showed in `ps` for the whole run](../bugs/invites-and-tokens-show-in-ps.md) |  |
 | K66 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | `TestAMemberIsToldNoOthersAddress` |
 | K67 | partly fixed | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | On Linux, `TestOtherUsersReadOnlyTheMetricsUnlessThePageIsShared` passes. |

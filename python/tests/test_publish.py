@@ -188,6 +188,54 @@ def test_a_volunteer_is_asked_once_and_then_runs_the_code_with_its_pinned_packag
         assert status == 0 and "ran 9.0" in log and ".env" not in log, log
 
 
+def starts(run, *flags, name="bo"):
+    """Gives a volunteer's log, up to the end of its script or its refusal."""
+    command = joining(run, "--accept-code", f"--own-python={sys.executable}", *flags, name=name)
+    return subprocess.run(command, capture_output=True, text=True, timeout=120).stderr
+
+
+def test_a_run_moves_its_key_for_code_out_and_replaces_it(run, code, tmp_path):
+    publish(run, code, "print('ran', 1)")
+    assert "ran 1" in starts(run)
+    key = tmp_path / "key"
+    assert "stays good" in run.control("set", production=True, coordinators=1, code_key=key)
+    assert "ran 1" in starts(run)
+    with pytest.raises(swarmweave.Error, match="give its file with --code-key"):
+        publish(run, code, "")
+    with pytest.raises(swarmweave.Error, match="must not be in"):
+        run.control("rekey", lost=True, code_key=run.dir / "coordinator-0" / "key")
+
+    stolen = shutil.copy(key, tmp_path / "stolen")
+    digest = re.search(r"Code +(\w+)", publish(run, code, "print('ran', 2)", f"--code-key={stolen}"))[1]
+    assert f"disowned    {digest}" in run.control("rekey", code_key=key, disown=digest)
+    log = starts(run)
+    assert "None of it was run" in log and "ran 2" not in log, log
+    with pytest.raises(swarmweave.Error, match="has been replaced"):
+        publish(run, code, "", f"--code-key={stolen}")
+    publish(run, code, "print('ran', 3)", f"--code-key={key}")
+    assert "ran 3" in starts(run)
+
+    shutil.copy(key, code / "notes.txt")
+    with pytest.raises(swarmweave.Error, match="has a run's code key"):
+        publish(run, code, "", f"--code-key={key}")
+
+
+def test_volunteers_must_accept_the_key_that_follows_a_lost_one(code):
+    with swarmweave.LocalSwarm(production=True) as run:
+        publish(run, code, "print('ran', 1)")
+        (run.dir / "coordinator-0.code-key").unlink()
+        with pytest.raises(swarmweave.Error, match="rekey --lost"):
+            publish(run, code, "")
+        run.control("rekey", lost=True)
+        assert "ran 1" in starts(run)
+        announced = re.search(r"Run's key +(\S+)", publish(run, code, "print('ran', 2)"))[1]
+        log = starts(run)
+        assert "--new-code-key" in log and "ran 2" not in log and announced not in log, log
+        assert "ran 2" in starts(run, f"--new-code-key={announced}")
+        run.invite = run.control("invite")
+        assert "ran 2" in starts(run, name="cy")
+
+
 def test_the_volunteer_and_the_archive_change_code_at_the_ledgers_step(run, code, tmp_path):
     publish(run, code, TRAINS.format(lr=1))
     run.add_archive("--published-code", f"--own-python={sys.executable}")

@@ -72,7 +72,8 @@ class Swarm:
         if self.coordinators:
             c.command += ["--join", self.run(self.coordinators[0], "invite", "--coordinator")]
         else:
-            self.run(c, "init", "--address", f"{c.ip}:7300", *self.settings.init_flags())
+            key = f"--code-key={self.disks / 'code-key'}"
+            self.run(c, "init", "--address", f"{c.ip}:7300", key, *self.settings.init_flags())
         self.coordinators.append(c)
         self.readers.append(Reader(c, self.note))
         threading.Thread(target=self.readers[-1].watch, daemon=True).start()

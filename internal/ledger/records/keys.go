@@ -20,6 +20,7 @@ const (
 	dealtKey    = "dealt"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"
+	codeKeysKey = "code-keys"
 	// foundedKey holds the epoch with which the run was last restored.
 	foundedKey = "founded"
 	// invitesFromKey holds the time of the last restore that lost the count of invites' uses, in Unix microseconds.

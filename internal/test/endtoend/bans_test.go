@@ -138,20 +138,6 @@ func TestASpentInviteStaysSpentAfterARestore(t *testing.T) {
 	testkit.Must(peer.Enrol(s.ctx, once))
 }
 
-func TestABackupCannotSignCode(t *testing.T) {
-	testkit.KnownBug(t, "a-backup-can-sign-code", "volunteers would run what the backup signs")
-	s := newRun(t, oneGroup)
-	stop, backup, copied := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), filepath.Join(s.dir, "copied")
-	s.add(1)
-	s.settle()
-	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
-	stop()
-	testkit.Check(t, ledger.Restore(backup, copied, s.founder.Address, 1))
-	if digest := [32]byte{1}; s.token.Authority.Pin().SignedCode(digest, testkit.Must(ledger.ReadToken(copied)).Authority.SignCode(digest)) {
-		t.Error("volunteers would run what the backup signs")
-	}
-}
-
 func TestAWithdrawnInviteDoesNotOutrunThePeersThatKnowOfIt(t *testing.T) {
 	s := newRun(t, oneGroup)
 	stop, backup, witness := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), s.add(1)[0]

@@ -10,12 +10,12 @@ import (
 // codeDomain keeps the signature of a run's code from ever passing for a ticket's or a certificate's.
 const codeDomain = "swarmweave code\x00"
 
-// SignCode is the run's word that the code with this digest is its own.
+// SignCode counts only until the run has a CodeKey of its own.
 func (a *Authority) SignCode(digest [sha256.Size]byte) []byte {
 	return ed25519.Sign(a.key, append([]byte(codeDomain), digest[:]...))
 }
 
-// SignedCode reports whether a signature is from this run's SignCode.
+// SignedCode reports whether a signature is from this key's SignCode.
 func (p Pin) SignedCode(digest [sha256.Size]byte, signature []byte) bool {
 	return ed25519.Verify(p[:], append([]byte(codeDomain), digest[:]...), signature)
 }

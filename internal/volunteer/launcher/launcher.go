@@ -2,6 +2,7 @@
 // its packages, and changes to other code when the peer says so. Its folder has:
 //
 //	accepted        the fingerprint of the run whose code the owner has accepted
+//	code-trust.json the key that signs the run's code, unless that is the run's own
 //	DIGEST.bundle   a bundle as it came, and DIGEST/ with its files, where its command runs
 //	env-HASH/       an environment, which all code with the same requirements shares
 //	library/        swarmweave's own Python package
@@ -45,9 +46,12 @@ type Source interface {
 // A Launcher serves one peer's folder, and any number of trainers at once.
 type Launcher struct {
 	// Dir is an absolute path.
-	Dir    string
-	Run    identity.Pin
-	Source Source
+	Dir string
+	Run identity.Pin
+	// CodeKey is the one that the invite names, and NewCodeKey the fingerprint of one that the owner accepts. Either may be empty.
+	CodeKey    identity.Pin
+	NewCodeKey string
+	Source     Source
 	// Ask returns nil if the machine's owner accepts the run's code, now and later. Without it, they have.
 	Ask func(context.Context, Offer) error
 	// Status asks the peer whose socket is in a folder.
@@ -59,13 +63,15 @@ type Launcher struct {
 	Log       *slog.Logger
 
 	preparing sync.Mutex
-	users     sync.Map // the digest that each trainer runs
+	trusting  sync.Mutex
+	warning   sync.Once // of a strange key
+	users     sync.Map  // the digest that each trainer runs
 }
 
 var errNoCode = errors.New("this run has no published code: ask its organiser for the script, and give its command last, such as: python train.py")
 
 func (l *Launcher) which(ctx context.Context) (*pb.WhichReply, error) {
-	named, err := l.Source.Which(ctx)
+	named, err := l.whichAndKey(ctx)
 	switch {
 	case err != nil:
 		return nil, volunteer.Fatal(err)
@@ -179,6 +185,7 @@ func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []stri
 		defer stop()
 		l.follow(running, digest, dir, func(coming string) { l.prepareAhead(ctx, coming) })
 	}()
+	go l.watchKey(running)
 	l.Log.Info("running the run's code", "code", short(digest), "by", ready.By)
 	return script.Run(running)
 }

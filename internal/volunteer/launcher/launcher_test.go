@@ -27,6 +27,7 @@ import (
 type run struct {
 	Launcher
 	authority      *identity.Authority
+	handovers      atomic.Pointer[identity.Handovers]
 	bundles        map[string][]byte
 	status         atomic.Pointer[trainer.Status]
 	printed        strings.Builder
@@ -36,6 +37,7 @@ type run struct {
 
 func newRun(t *testing.T) *run {
 	r := &run{authority: identity.NewAuthority(), bundles: map[string][]byte{}}
+	r.handovers.Store(new(identity.Handovers))
 	r.Launcher = Launcher{
 		Dir: t.TempDir(), Run: r.authority.Pin(), Source: r, OwnPython: "/bin/sh", Output: &r.printed, Log: slog.New(slog.DiscardHandler),
 		Status: func(context.Context, string) (trainer.Status, error) { return *r.status.Load(), nil },
@@ -48,8 +50,12 @@ func newRun(t *testing.T) *run {
 }
 
 func (r *run) sign(by *identity.Authority, script string) (digest string) {
+	return r.signWith(by.CodeKey(), script)
+}
+
+func (r *run) signWith(key *identity.CodeKey, script string) (digest string) {
 	code := bundle.Code{Manifest: bundle.Manifest{Command: []string{"python", "train"}}, Files: map[string]bundle.File{"train": {Data: []byte(script)}}}
-	signed := testkit.Must(code.Sign(by))
+	signed := testkit.Must(code.Sign(key))
 	r.bundles[bundle.Digest(signed)] = signed
 	return bundle.Digest(signed)
 }
@@ -59,7 +65,8 @@ func (r *run) name(current, coming string) {
 }
 
 func (r *run) Which(context.Context) (*pb.WhichReply, error) {
-	return &pb.WhichReply{Current: r.status.Load().Edition.Code, Coming: r.status.Load().ComingCode, Stopped: r.status.Load().Stopped}, nil
+	status := r.status.Load()
+	return &pb.WhichReply{Current: status.Edition.Code, Coming: status.ComingCode, Stopped: status.Stopped, Handovers: *r.handovers.Load()}, nil
 }
 
 func (r *run) Fetch(ctx context.Context, digest string) ([]byte, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bundle"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/internal/volunteer/python"
 )
@@ -28,6 +29,7 @@ const (
 type Offer struct {
 	bundle.Code
 	Digest, Dir string
+	Trust       identity.Trust
 }
 
 type prepared struct {
@@ -95,7 +97,11 @@ func (l *Launcher) offer(ctx context.Context, digest string) (ready prepared, er
 	if err := errors.Join(err, code.Unpack(ready.dir)); err != nil {
 		return ready, fmt.Errorf("cannot unpack the run's code in %s: %w", l.Dir, err)
 	}
-	return ready, l.consent(ctx, Offer{code, digest, ready.dir})
+	trust, err := l.trust(nil)
+	if err != nil {
+		return ready, err
+	}
+	return ready, l.consent(ctx, Offer{code, digest, ready.dir, trust})
 }
 
 func (l *Launcher) bundlePath(digest string) string {
@@ -104,7 +110,15 @@ func (l *Launcher) bundlePath(digest string) string {
 
 func (l *Launcher) stored(digest string) (bundle.Code, error) {
 	signed, _ := os.ReadFile(l.bundlePath(digest)) // none does not open either
-	return bundle.Open(signed, digest, l.Run)
+	return l.check(signed, digest)
+}
+
+func (l *Launcher) check(signed []byte, digest string) (bundle.Code, error) {
+	trust, err := l.trust(nil)
+	if err != nil {
+		return bundle.Code{}, err
+	}
+	return bundle.Open(signed, digest, trust)
 }
 
 // open fetches a bundle, unless a sound copy is on disk.
@@ -117,9 +131,12 @@ func (l *Launcher) open(ctx context.Context, digest string) (bundle.Code, error)
 	if err != nil {
 		return bundle.Code{}, err
 	}
-	code, err := bundle.Open(signed, digest, l.Run)
+	if _, err := l.whichAndKey(ctx); err != nil {
+		return bundle.Code{}, err
+	}
+	code, err := l.check(signed, digest)
 	if err != nil {
-		return code, volunteer.Fatal(fmt.Errorf("%w. None of it was run. Tell the run's organiser", err))
+		return code, volunteer.Fatal(fmt.Errorf("%w. None of it was run. Tell the run's organiser. %s", err, newKeyAdvice))
 	}
 	return code, atomicfile.Write(l.bundlePath(digest), bytes.NewReader(signed))
 }

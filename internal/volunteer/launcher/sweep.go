@@ -48,7 +48,7 @@ func (l *Launcher) sweep(digests ...string) {
 // remove deletes a bundle and its files. If it does not open, they cannot be told from a script's own, and stay.
 func (l *Launcher) remove(path string) {
 	signed, _ := os.ReadFile(path)
-	if code, err := bundle.Open(signed, bundle.Digest(signed), l.Run); err == nil {
+	if code, err := l.check(signed, bundle.Digest(signed)); err == nil {
 		code.Remove(strings.TrimSuffix(path, ".bundle"))
 	}
 	_ = os.Remove(path)

@@ -52,7 +52,8 @@ def publish(s: Swarm, edition: int, rate: str) -> int:
         path.write_text(text)
         path.chmod(0o755)
     os.environ["PATH"] = f"{tools}:{os.environ['PATH']}"
-    said = sh(*s.leader().enter, s.binary, "publish", "--dir", s.leader().dir, "--by=Ada", folder, "python", "train.py")
+    flags = ["--dir", s.leader().dir, "--code-key", s.disks / "code-key", "--by=Ada"]
+    said = sh(*s.leader().enter, s.binary, "publish", *flags, folder, "python", "train.py")
     Launched.rate_of[re.findall(r"Code +(\w+)", said)[0]] = rate
     step = int(re.findall(r"step (\d+)", said)[-1])
     s.note("order", {"setting": "edition", "value": edition, "step": step})
