@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/namelist"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -22,6 +26,8 @@ type inviteCommand struct {
 	// Off by default, likewise. Turn it on to keep the run's key off the archive's machine (journal/316-who-can-sign-code.md).
 	Archive bool    `xor:"holder" help:"Print instead the secret with which an archive joins. It cannot sign code or change the run."`
 	Person  *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
+	Persons string  `xor:"holder" env:"-" type:"path" placeholder:"FILE" help:"Print a CSV table, with such an invite for each name in this file: one on each line, or a table's --column."`
+	Column  string  `env:"-" placeholder:"HEADER" help:"The column of --persons that has the names, if it is a CSV file. The others are printed too."`
 	inviteLimits
 	newCodeKeyFlag
 }
@@ -43,6 +49,9 @@ func (c *inviteCommand) Run(ctx context.Context, cli *kong.Context) error {
 	if (c.Coordinator || c.Archive) && (c.Person != nil || slices.ContainsFunc(cli.Path, isLimit)) {
 		return errors.New("what --coordinator or --archive prints is nobody's and has no limits: leave out --person, --expires and --uses")
 	}
+	if c.Column != "" && c.Persons == "" {
+		return errors.New("--column goes with --persons")
+	}
 	return c.print(ctx)
 }
 
@@ -63,17 +72,39 @@ func (c *inviteCommand) print(ctx context.Context) error {
 	if invite.CodeKey, err = c.codeKey(ctx, invite.Pin); err != nil {
 		return err
 	}
-	if c.Archive {
+	personal := func(person string) identity.Invite {
+		own := invite
+		own.Person, own.Ticket = person, token.Authority.SignTicketWithID(identity.PersonID(person), expires, c.Uses)
+		return own
+	}
+	switch {
+	case c.Archive:
 		invite.Ticket = token.Authority.SignTicketWithID(identity.ArchiveTicket, time.Time{}, 0)
-	} else if c.Person != nil {
-		invite.Person = identity.TidyName(*c.Person)
+	case c.Persons != "":
+		list, err := c.readList()
+		if err != nil {
+			return fmt.Errorf("no invite was made from %s: %w", c.Persons, err)
+		}
+		return list.Write(os.Stdout, func(person string) string { return personal(person).Encode() })
+	case c.Person != nil:
+		invite = personal(identity.TidyName(*c.Person))
 		if err := identity.CheckName(invite.Person); err != nil {
 			return fmt.Errorf("--person needs a name that a peer could have: %w", err)
 		}
-		invite.Ticket = token.Authority.SignTicketWithID(identity.PersonID(invite.Person), expires, c.Uses)
 	}
 	_, err = fmt.Println(invite.Encode())
 	return err
+}
+
+func (c *inviteCommand) readList() (namelist.List, error) {
+	if c.Column == "" && slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(c.Persons))) {
+		return namelist.List{}, errors.New("give the header of the names' column with --column. If it has only a name on each line, call it .txt")
+	}
+	data, err := os.ReadFile(c.Persons)
+	if err != nil {
+		return namelist.List{}, err
+	}
+	return namelist.Read(data, c.Column)
 }
 
 // codeKey is the one that the folder trusts, or zero for the run's own.

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"encoding/csv"
+	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -35,6 +39,28 @@ func TestTheOrganiserHearsOfInvitesThatEnd(t *testing.T) {
 		}
 		if printed := eventuallyPrints(t, dir, why, "status", "--dir=run"); !strings.Contains(printed, "turned away") || !strings.Contains(printed, "swarmweave invite") {
 			t.Errorf("status says\n%s", printed)
+		}
+	}
+}
+
+func TestInvitesFromAList(t *testing.T) {
+	dir, _ := newRun(t)
+	list := []byte("mail;name\n")
+	for i := range 640 {
+		list = fmt.Appendf(list, "%d@example.org;Zoë %d\n", i, i)
+	}
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "list.csv"), list, 0o600))
+	wantAdvice(t, dir, "no invite was made", "--column", "invite", "--dir=run", "--persons=list.csv")
+	printed := testkit.Must(swarmweave(t, dir, "invite", "--dir=run", "--persons=list.csv", "--column=name", "--uses=3"))
+	rows := testkit.Must(csv.NewReader(strings.NewReader(printed)).ReadAll())[1:]
+	if len(rows) != 640 {
+		t.Errorf("it printed %d invites", len(rows))
+	}
+	for i, row := range rows {
+		invite := testkit.Must(identity.ParseInvite(row[2]))
+		ticket := testkit.Must(invite.Pin.ReadTicket(invite.Ticket))
+		if name := fmt.Sprint("Zoë ", i); row[0] != fmt.Sprint(i, "@example.org") || invite.Person != name || ticket.ID != identity.PersonID(name) || ticket.MaxUses != 3 {
+			t.Fatalf("%q has %+v", row, ticket)
 		}
 	}
 }

@@ -1,0 +1,137 @@
+// Package namelist reads an organiser's list of persons, and writes it again with an invite for each.
+package namelist
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// A List has each person once. It keeps a table's other columns, for a mail merge.
+type List struct {
+	header []string
+	column int
+	rows   []row
+}
+
+type row struct {
+	line  int
+	cells []string
+}
+
+// Read takes a table whose header has this column, or without a column one name on each line.
+func Read(data []byte, column string) (list List, err error) {
+	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	if err != nil || strings.ContainsRune(text, utf8.RuneError) || strings.Contains(text, "\x00") {
+		return list, errors.New("it is not text in UTF-8: save it as that, or as CSV UTF-8")
+	}
+	if column == "" {
+		list, err = readLines(text)
+	} else {
+		list, err = readTable(text, column)
+	}
+	if err != nil {
+		return list, err
+	}
+	list.rows = slices.DeleteFunc(list.rows, func(r row) bool { return isBlank(r.cells) || slices.Equal(r.cells, list.header) })
+	return list, list.check()
+}
+
+func isBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
+
+func readLines(text string) (List, error) {
+	list := List{header: []string{"person"}}
+	for i, line := range strings.Split(text, "\n") {
+		if strings.Contains(strings.TrimSpace(line), "\t") {
+			return list, fmt.Errorf("line %d has several columns: give the header of the names' with --column", i+1)
+		}
+		list.rows = append(list.rows, row{i + 1, []string{strings.TrimSpace(line)}})
+	}
+	return list, nil
+}
+
+// readTable goes by the separator under which some row names the column. What comes before that row is a title.
+func readTable(text, column string) (list List, err error) {
+	isColumn := func(cell string) bool { return identity.Alike(cell, column) }
+	for _, separator := range ",;\t|" {
+		table := csv.NewReader(strings.NewReader(text))
+		table.Comma, table.FieldsPerRecord, table.TrimLeadingSpace = separator, -1, separator != '\t'
+		for err = nil; err == nil && !slices.ContainsFunc(list.header, isColumn); {
+			list.header, err = table.Read()
+		}
+		if err != nil {
+			list.header = nil
+			continue
+		}
+		if list.column = slices.IndexFunc(list.header, isColumn); slices.ContainsFunc(list.header[list.column+1:], isColumn) {
+			return list, fmt.Errorf("two columns are called %q: rename one", column)
+		}
+		list.rows, err = readRows(table, len(list.header))
+		return list, err
+	}
+	return list, fmt.Errorf("no row has a cell %q: give --column the header of the names' column", column)
+}
+
+func readRows(table *csv.Reader, width int) (rows []row, err error) {
+	for {
+		cells, err := table.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: mend its quotes, or save it again from a spreadsheet", err)
+		}
+		line, _ := table.FieldPos(0)
+		if cells = append(cells, make([]string, width)...); !isBlank(cells[width:]) {
+			return nil, fmt.Errorf("line %d has more cells than the header: put quotes round any that has a %q", line, table.Comma)
+		}
+		rows = append(rows, row{line, cells[:width]})
+	}
+}
+
+func (l List) check() error {
+	lineOf := map[identity.ID]int{}
+	for _, r := range l.rows {
+		name := identity.TidyName(r.cells[l.column])
+		if identity.CheckName(name) != nil {
+			return fmt.Errorf("line %d: %q cannot be a person's name: give 1 to 64 bytes of printable text, which is neither an ID nor %q", r.line, name, identity.ArchiveName)
+		}
+		if first, isTaken := lineOf[identity.PersonID(name)]; isTaken {
+			return fmt.Errorf("lines %d and %d both name %q, who would have one credit and one ban: drop one, or tell them apart", first, r.line, name)
+		}
+		lineOf[identity.PersonID(name)] = r.line
+	}
+	if len(l.rows) == 0 {
+		return errors.New("it has no names: write one on each line")
+	}
+	return nil
+}
+
+// Write gives the list as CSV, with a last column of invites.
+func (l List) Write(w io.Writer, invite func(person string) string) error {
+	table := [][]string{append(asText(l.header), "invite")}
+	for _, r := range l.rows {
+		table = append(table, append(asText(r.cells), invite(identity.TidyName(r.cells[l.column]))))
+	}
+	return csv.NewWriter(w).WriteAll(table)
+}
+
+// asText keeps a spreadsheet from running what a stranger has typed into a form, beside everybody's invites.
+func asText(cells []string) []string {
+	cells = slices.Clone(cells)
+	for i, cell := range cells {
+		if strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
+			cells[i] = "'" + cell
+		}
+	}
+	return cells
+}

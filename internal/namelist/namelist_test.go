@@ -1,0 +1,61 @@
+package namelist
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func invited(list List) (persons []string, written string) {
+	var out strings.Builder
+	_ = list.Write(&out, func(person string) string {
+		persons = append(persons, person)
+		return "I"
+	})
+	return persons, out.String()
+}
+
+func TestListsAsPeopleSaveThem(t *testing.T) {
+	for text, column := range map[string]string{
+		"Lovelace, Ada\nZoë\n":                                   "",
+		"\ufeff Lovelace,\u00a0Ada \r\n\r\nZoe\u0308":            "",
+		"Lovelace, Ada\rZoë\r":                                   "",
+		"mail,name\na@b,\"Lovelace, Ada\"\n,\nz@b,Zoë,\n":        "name",
+		"Sign-ups;\n;\n\"Name \";mail\nLovelace, Ada;a@b\nZoë\n": "name",
+		testkit.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("x\tname\r\n\tLovelace, Ada\r\n\tZoë")): "Name",
+	} {
+		list, err := Read([]byte(text), column)
+		if persons, _ := invited(list); err != nil || !slices.Equal(persons, []string{"Lovelace, Ada", "Zoë"}) {
+			t.Errorf("%q gives %q (%v)", text, persons, err)
+		}
+	}
+}
+
+func TestAListThatMayMeanSomethingElseIsRefused(t *testing.T) {
+	for _, c := range [][3]string{
+		{"Ada\nBo\n ADA", "", "lines 1 and 3"},
+		{"Zo\xeb", "", "UTF-8"},
+		{"Ada\ta@b", "", "--column"},
+		{"\n", "", "no names"},
+		{"who\nAda", "name", "no row has"},
+		{"name,name\nAda,Bo", "name", "two columns"},
+		{"name,mail\n,a@b", "name", "line 2"},
+		{"name,mail\nLovelace, Ada,a@b", "name", "more cells"},
+		{"name\n\"Ada\nBo", "name", "quotes"},
+	} {
+		if _, err := Read([]byte(c[0]), c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("%q gives %v, want %q", c[0], err, c[2])
+		}
+	}
+}
+
+func TestOtherColumnsStayAndNoFormulaDoes(t *testing.T) {
+	persons, written := invited(testkit.Must(Read([]byte("name;mail\n=C3;a@b\n"), "name")))
+	if written != "name,mail,invite\n'=C3,a@b,I\n" || persons[0] != "=C3" {
+		t.Errorf("it invites %q, and writes %q", persons, written)
+	}
+}
