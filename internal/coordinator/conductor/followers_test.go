@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -28,6 +30,38 @@ func TestALoneMembersStepWaitsForTheVoteOfAFollower(t *testing.T) {
 				t.Fatalf("before the vote, the outcome is %v", s.outcome)
 			}
 			follower.standing.Sketch = c.vote
+			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || s.hasMember(0) != c.commits {
+				t.Errorf("the outcome is %v", s.outcome)
+			}
+		})
+	}
+}
+
+func TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		vote    *pb.Sketch
+		commits bool
+	}{
+		"like the member": {sketchOf(1), true},
+		"unlike it":       {sketchOf(2), false},
+		"late":            {nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withArchive(inProduction(newScript(t, fastLink)))
+			s.peers[0].sketch = sketchOf(1)
+			script := &pb.Standing{Spans: []*pb.Span{{ToStep: s.last.Step}}, Computes: true, Trainer: &pb.Position{Step: s.last.Step - 1}}
+			s.spoil = func(report *pb.Report) {
+				report.Archive.Stages[0] = proto.CloneOf(script)
+				if offer := s.offer(); offer != nil {
+					report.Archive.Deposits = []*pb.Snapshot{offer.Snapshot}
+				}
+			}
+			if s.play(scriptedDeadline/2, s.holding); s.outcome != nil {
+				t.Fatalf("before the script's vote, the outcome is %v", s.outcome)
+			}
+			if c.vote != nil {
+				script.Trainer.Step, script.Sketch = s.last.Step, c.vote
+			}
 			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || s.hasMember(0) != c.commits {
 				t.Errorf("the outcome is %v", s.outcome)
 			}

@@ -75,6 +75,13 @@ func (s *stage) awaitedArchive() *pb.Volunteer {
 	return nil
 }
 
+// needsSecondSketch reports whether only one key vouches for the step's weights, while there is time to wait for an
+// archive's script that is applying the last result.
+func (s *stage) needsSecondSketch() bool {
+	hasVoted := func(seat *seat) bool { return s.ballot.Of(seat.id) != nil }
+	return s.isProduction() && s.elapsed(s.tickedAt) < s.deadline && s.count(hasVoted) == 1
+}
+
 // countVotes brings the tally up to date.
 func (s *stage) countVotes() {
 	others := alarm.Others{
@@ -82,10 +89,16 @@ func (s *stage) countVotes() {
 		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
 	}
 	s.auditor = 0
+	scriptFollows := false
 	for id, report := range s.archives.Heard(s.tickedAt, keepers.SilentAfter) {
-		if standing := keepers.StandingIn(report, s.index); standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
+		standing := keepers.StandingIn(report, s.index)
+		if standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
 			s.auditor, others.Archive = id, standing.Sketch
 		}
+		scriptFollows = scriptFollows || standing.GetComputes() && standing.GetTrainer() != nil && standing.Trainer.Step+2 == s.step
+	}
+	if scriptFollows && s.auditor == 0 && others.ToCome == 0 && s.needsSecondSketch() {
+		others.ToCome = 1
 	}
 	s.tally = s.ballot.Count(others)
 	// To be the first to have replayed after a tie, or the last one left, does not make a replica right.
