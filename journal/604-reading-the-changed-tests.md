@@ -41,6 +41,9 @@ New tests were not read. [The ten checks that were loosened earlier](lists/weake
 | The lab's judge | It holds a member to the hand-in that counted, and no longer to its first. It also refuses too many microbatches, and a fault that found nobody. |
 | Seven mishaps in hooks count by an iterator or a queue | A hook that depends on a list which it changes is refused now. The peers, the updates and the sizes are the same. |
 | A key that returns after a restore | It now keeps the invites by a flag, as by default they end. A test that was marked has the default. |
+| A planted bug of the new step may show as an honest seat that is fenced | That takes the place of a standstill. Both are broken promises, and both the search and the storms must still find one. |
+| `TestABackupCannotSignCode` | It has moved, and is unmarked in production. A trial keeps one key. |
+| `forging` skips the optimizer's rehearsal | A trial assertion that it still forges held in 19 cases of 22. The other three also wrap a second peer, which makes no first state, and they demand the forgery's refusal. |
 | The audit is a trial by default | That is what it was. Production adds a rule, with a planted lie. |
 | The simulator's judge in production | Its longer waits and its excuses for an export apply only there. |
 
