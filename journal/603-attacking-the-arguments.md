@@ -30,7 +30,7 @@ Today the run stops, and `--force` gives those steps up. That page rejects takin
 The histories have weights "that are not those of its sketch". A replica whose wrong weights *are* sketched can be told apart, by any second replica.
 Beside an archive that only stores, a production stage of one has none for up to 400 steps. Its gradients count meanwhile, and stay in the model. The page admits this, so **that much is neither fixed nor proved.**
 It takes a fault that gets the same update wrong twice. A second volunteer ends it.
-I first wrote that the script in the archive does too. A storm showed that no step waits for that script's sketch, so a wrong gradient still counted, and only the next step aborted.
+I first wrote that the script in the archive does too. A storm showed that no step waited for that script's sketch. One now does, until its deadline, if the script lacks only the last result. A script that is later than that still lets a wrong gradient count.
 
 ## A member that is away
 

@@ -44,6 +44,7 @@ New tests were not read. [The ten checks that were loosened earlier](lists/weake
 | A planted bug of the new step may show as an honest seat that is fenced | That takes the place of a standstill. Both are broken promises, and both the search and the storms must still find one. |
 | `TestABackupCannotSignCode` | It has moved, and is unmarked in production. A trial keeps one key. |
 | `forging` skips the optimizer's rehearsal | A trial assertion that it still forges held in 19 cases of 22. The other three also wrap a second peer, which makes no first state, and they demand the forgery's refusal. |
+| The trainer's tests skip their waits for a server | They note each, and the test of a rate limit asserts the same ten as before. |
 | The audit is a trial by default | That is what it was. Production adds a rule, with a planted lie. |
 | The simulator's judge in production | Its longer waits and its excuses for an export apply only there. |
 
