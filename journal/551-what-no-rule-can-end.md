@@ -19,7 +19,7 @@ To send it the input too would only repeat the two histories, one step earlier.
 
 **Would two members help?** No. With two, or 80, the same machine's *y* goes into the average as surely. A second member lets the guard compare sizes and losses, which catches a large error by its likelihood and proves nothing. So the limit is not that of a stage of one, and a step need not demand two members.
 
-**Would a second sketch help?** It shows that the weights which the machine *names* are right. A production run has that from a second member, a follower or the archive's script. Beside an archive that only stores, it comes with the next checkpoint of two machines, 400 steps later at most.
+**Would a second sketch help?** It shows that the weights which the machine *names* are right. A production run has that from a second member, a follower, or the archive's script [if that is in time](bugs/a-lone-replicas-gradients-wait-for-no-sketch.md). Beside an archive that only stores, it comes with the next checkpoint of two machines, 400 steps later at most.
 To demand it in each step would stop that stage of one for no gain against the histories above. It would narrow the time in which honestly sketched wrong weights count, and is a choice that was not taken.
 
 **What would end it** gives up an assumption: a second machine computes the same samples again. That halves the run's work, and needs the data and deterministic passes.
