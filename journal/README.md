@@ -280,6 +280,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [What a death costs the new step](532-what-a-death-costs.md)
 - [Wiring the new step in](533-wiring-the-step-in.md)
 - [Trying to break the new step](600-breaking-the-step.md)
+- [The storms of protocol 10](601-the-storms-of-protocol-10.md)
 - [Attacking the arguments](603-attacking-the-arguments.md)
 - [Reading the changed tests](604-reading-the-changed-tests.md)
 - [An organiser's trial of production](605-an-organisers-trial.md)

@@ -36,6 +36,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
+- [In a stage of two, the guard can abort a step and blame an honest owner](an-honest-owner-is-blamed-for-an-abort.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)

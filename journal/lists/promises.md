@@ -6,6 +6,9 @@ Models that had not written the code made these checks, on real processes. *D* i
 
 | Promises | Commit | Check | Result |
 | --- | --- | --- | --- |
+| P1 to P4, P7, P8, P10, P11, P18, P19, P22, P23, P27, P30, P35, P36, P38, P41 to P43, P45, P50 to P53, P55, P58, P60, P62, P64, P65, P69, P71, P83, P97, P116, P125, P129, P130, P148, P170 to P172, P174, P175 | 4ebe47b5 to 3d87610c | [32 swarms in 13 modes](../601-the-storms-of-protocol-10.md), with 2,997 faults, 8,748 averages recomputed, 1,268 pipeline steps and 706 exports; trials of old images and of the guard | Held, but for the next two rows |
+| P57, P173 | 4ebe47b5, 2c66073e | Those storms | **Broken** by [a faulty lone member](../bugs/a-lone-replicas-gradients-wait-for-no-sketch.md), whose passes break P45 too, and by a peer's old disk, which is since fixed |
+| P5, P6, P12, P33, P44 | 4ebe47b5 to 3d87610c | Those storms | **Broken:** 85 of 9,224 rounds passed the deadline by over 2 s, and small stages aborted or waited beside one fault. One abort [blamed an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md). |
 | P1 to P4, P10, P11, P18, P19, P22, P23, P28 to P30, P35, P36, P40 to P43, P45, P50 to P58, P69, P71, P116, P129, P130 | 4554ee63 | 14 storms of six minutes in 14 modes, with 1,564 faults, 7,963 averages recomputed, 644 pipeline steps and 1,076 checkpoints | Held |
 | P5, P6, P12, P27, P33, P44 | 4554ee63 | Those storms | **Broken**, and not traced: 18 of 8,128 rounds passed the deadline by over 2 s, 5 took over four deadlines, 7 aborted beside one peer's fault, and one recovery took 102 s. Nine commits had two disks while a member lacked the result. |
 | P140 to P142 | 4554ee63 | Six upgrades, from 15125bd6 and 6bd6e28e | Held |
@@ -65,6 +68,7 @@ These checks tried no other promise.
 
 It is what the brief and the documents of `15125bd6` claim. A source is `[file: section]`.
 The new rules have since changed P27, P30, P42, P43, P56, P60, P63, P65, P77 to P81, P130, P152 and P157: the manual has today's wording.
+Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 
 ### The brief
 
@@ -273,6 +277,20 @@ The new rules have since changed P27, P30, P42, P43, P56, P60, P63, P65, P77 to 
 - P167. Client: a recipe may have 50,000 tensors and 1 MiB compressed, and a run 100,000 tensors and 32 datasets. [local-api: The recipe, Requests]
 - P168. Operator: `--learning-rate-factor` multiplies the scheduler's rate, and replaces the last factor. [operating: Pause, stop and change a run]
 - P169. Operator: `init --weights` starts a new run from an export, with its optimizer's state. [pytorch: The first weights]
+
+### Added in 0.3.0
+
+- P170. In production a result is on two disks before it commits, and the receipt names them. [promises: Under all four]
+- P171. In production two machines have computed each settled checkpoint, and each export that names no `--step`. [promises: The archive; checkpoints: invariant 5]
+- P172. In production, coordinators that cannot prove their disks wait for every archive, so no step that one has seen is decided again. [CHANGELOG: Upgrading]
+- P173. A reply lists as `counted` the names of the peer's inputs that are in the average, or says `unnamed`. [local-api: Requests]
+- P174. A trainer gets sealed copies in memory, unless it says that it checks the sums. [local-api: Checking files]
+- P175. The guard names zeros, a doubled weight and a flipped sign, and pauses a run whose loss keeps rising beside a suspect. [guard: What is left to you]
+- P176. `init` at an address other than loopback makes a production run, and `set --production` holds from the next step. [first-run: A trial or production]
+- P177. With several stages, a hand-in counts only in the stage that it names, and after a restore only with its history. [local-api: Requests, After lost steps]
+- P178. The two checkpoints with the lowest loss stay. [checkpoints: When a copy may go]
+- P179. A resumed stream repeats and skips no sample, or is refused. [frameworks: Iterable datasets]
+- P180. In production, code is signed by a key of its own. [publishing: The key that signs it]
 
 ### What the documents assume
 
