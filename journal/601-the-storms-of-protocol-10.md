@@ -47,7 +47,7 @@ The numbers are those of [the list](lists/promises.md).
 
 | Rounds | Cause, by the receipt |
 | --- | --- |
-| 137 | No microbatch counted, or the stage had nobody: all its peers were dead, cut off or catching up |
+| 137 | No microbatch counted, or the stage had nobody: its peers were dead, cut off or catching up, or the checker had given their work up |
 | 105 | Another stage aborted the step |
 | 83 | Too few disks: the members or the archive were gone, full or slow |
 | 44 | The stages counted different microbatches, as a member was lost late |
@@ -64,8 +64,9 @@ The judge found 22 of them beside at most one peer's fault, and each of those wa
 - Two followed a wipe-out that the judge's window had missed.
 - Seven were the checker's own fault: see below.
 
-10 rounds took over four deadlines. A stage of two waited for an archive that was full, dead or cut off, an edition waited 30 s for the word of members who had gone, or the archive had rightly paused the run. The judge took one such wait for a missed hard end, though its round had not begun.
+Ten rounds took over four deadlines. A stage of two waited for an archive that was full, dead or cut off, an edition waited 30 s for the word of members who had gone, or the archive had rightly paused the run. The judge took one such wait for a missed hard end, though its round had not begun.
 When all members were wiped amid an edition, the run waited for `set --recipe-from`, as `status` said.
+The logs had errors only for full disks and roll calls, and once the advice to check a firewall when a coordinator lost a fifth of its packets. The released build gave that advice too.
 
 ## What changed in the checker
 
