@@ -98,5 +98,5 @@ The messages land first, in the first quarter of an hour. Until the switch, each
 | 5. Judges | `lab/sim`, `lab/check`, `scripts/audit`, `observe` and `status`, the protocol and the promises | The storms count no microbatch twice |
 
 1 and 3 can switch first, with every trainer as `Once`, which needs nothing from 2. **That is a step on the way, and no gain at 640.** Simulated at 1% a minute, it aborts 12 of 23 steps, as some death is always late.
-With 2 and 4 it aborts none, even with whole trips. So all four belong in one sitting.
+With 2 and 4 it aborts none, even with whole trips. So all four must land together.
 Plain stages, without microbatches, stay as they are.
