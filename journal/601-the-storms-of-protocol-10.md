@@ -35,7 +35,7 @@ The numbers are those of [the list](lists/promises.md).
 | Named inputs: P173 | **Broken** once, and [fixed](bugs/an-interrupted-hand-in-seems-not-to-count.md): a peer on an old disk denied an input that counted |
 | Sealed and summed files: P174 | Held in 35,863 replies |
 | The guard's names and pause: P175 | Held in three trials with kills. A flipped sign was named in 6 steps, zeros in 5, and a doubled weight in 17. The pause came 13 steps into a rising loss, and outlasted a leader. No honest run was paused. But one step [aborted and blamed an honest owner](bugs/an-honest-owner-is-blamed-for-an-abort.md). |
-| No gradient of wrong weights: P57 | Held with sketches and two members. **Broken** for [a faulty lone member](bugs/a-lone-replicas-gradients-wait-for-no-sketch.md), once even beside the archive's script. Without sketches, which the promise needs, its gradients counted beside two sound members' too. |
+| No gradient of wrong weights: P57 | Held with sketches and two members. **Broken** for [a faulty lone member](bugs/a-lone-replicas-gradients-wait-for-no-sketch.md), once even beside the archive's script, for which steps now wait. Without sketches, which the promise needs, its gradients counted beside two sound members' too. |
 | The deadline: P5 | **Broken** as the brief words it: 85 of 9,224 rounds passed it by over 2 s, 72 of them in the small swarms. None passed its hard end (P22). One seed of three peers gave 4 of 320, and 2 of 337 on `009f696a`. |
 | One peer's fault aborts no round, and no long wait: P6, P12, P33, P44 | **Broken** as the brief words them, in the ways below |
 | Three disks: P27 | Held as the manual words it. By the old rule, 18 commits had too few. In each, the member without a copy had been struck, and was `unconfirmed`. |
@@ -67,6 +67,11 @@ The judge found 22 of them beside at most one peer's fault, and each of those wa
 Ten rounds took over four deadlines. A stage of two waited for an archive that was full, dead or cut off, an edition waited 30 s for the word of members who had gone, or the archive had rightly paused the run. The judge took one such wait for a missed hard end, though its round had not begun.
 When all members were wiped amid an edition, the run waited for `set --recipe-from`, as `status` said.
 The logs had errors only for full disks and roll calls, and once the advice to check a firewall when a coordinator lost a fifth of its packets. The released build gave that advice too.
+
+## After the last fix
+
+Four more swarms ran on `89e96a8d` for three minutes each, and are not in the figures above. Each had the script in the archive and a stage of one, whose member was made to err 13 times in all.
+With 107 faults, 637 averages and 134 exports, no gradient of wrong weights counted, and every state and export was right. The 18 aborts were for those errors, for two rewinds, and for an archive that was down, full or not reached in time.
 
 ## What changed in the checker
 
