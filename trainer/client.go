@@ -29,6 +29,9 @@ type Client struct {
 	Loss *float32
 	// Repeats says that every Pass heeds a task's Repeat. Only then are a dead peer's microbatches dealt again.
 	Repeats bool
+	// Contributes says that too, and that the trainer calls Contribute whenever OnEvent sees an EventContribute.
+	// A Pipeline then lasts until its step is decided, and Result gives the average.
+	Contributes bool
 	// Device, if set, is held during each Pass of a Pipeline. Tasks are then coded and copied beside the passes, which
 	// never wait for that. Calls that run side by side must share it.
 	Device sync.Locker
@@ -62,13 +65,25 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
 // If ctx ends first, the hand-in stands only if the peer had read all of it by then.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
+	return c.handIn(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight})
+}
+
+// Contribute hands in the vector that an EventContribute has asked for. The client's State must be that after the step before,
+// and the file must not change until the step is decided. After an error, the step's sum must be thrown away.
+func (c Client) Contribute(ctx context.Context, step, serial uint64, input string, weight float64) (Reply, error) {
+	c.Output = ""
+	return c.handIn(ctx, Request{Op: OpContribute, Step: step, Serial: serial, Input: input, Weight: weight})
+}
+
+func (c Client) handIn(ctx context.Context, request Request) (Reply, error) {
 	if c.Onlooker {
 		return Reply{}, errors.New("an onlooker hands nothing in: use a Client without Onlooker")
 	}
 	if c.Loss != nil && (math.IsNaN(float64(*c.Loss)) || math.IsInf(float64(*c.Loss), 0)) {
 		c.Loss = nil // JSON has no such number
 	}
-	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss, Stage: c.Stage, Names: c.Names}, nil)
+	request.Loss, request.Stage, request.Names = c.Loss, c.Stage, c.Names
+	return c.call(ctx, request, nil)
 }
 
 // Result waits for a step's outcome without handing anything in, and fetches the average if need be.
@@ -122,7 +137,7 @@ func (c Client) Trial(ctx context.Context, pass Pass) error {
 // takes none gives a nil pass. After an error, whatever the passes have summed must be thrown away.
 // With overlap, call it for two steps side by side, each with the State that it is to be computed on.
 func (c Client) Pipeline(ctx context.Context, step uint64, pass Pass) (Tally, error) {
-	reply, err := c.call(ctx, Request{Op: OpPipeline, Step: step, Idle: pass == nil, Repeats: c.Repeats}, pass)
+	reply, err := c.call(ctx, Request{Op: OpPipeline, Step: step, Idle: pass == nil, Repeats: c.Repeats, Contributes: c.Contributes}, pass)
 	if err != nil || reply.Tally == nil {
 		return Tally{}, err
 	}

@@ -105,6 +105,9 @@ func (m *message) do(pass Pass) {
 		}
 	}
 	m.Task.Lose = func() { m.head.Lost = true }
+	m.Task.Repeatable = func() { m.head.Repeatable = true }
+	m.Task.RejectInput = func() { m.head.BadInput = true }
+	m.Task.Refuse = func() { m.head.Refused = true }
 	m.Task.Weightless = func() { m.head.Weightless = true }
 	m.Task.Code = func(tensors ...Coded) { m.head.Coded = slices.Clone(tensors) }
 	m.output = pass(m.Event, *m.Task, m.input)

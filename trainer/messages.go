@@ -2,7 +2,10 @@
 // docs/local-api.md describes the same for other languages.
 package trainer
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"time"
+)
 
 // The operations of a Request.
 const (
@@ -24,6 +27,8 @@ const (
 	OpTrial = "trial"
 	// OpPipeline works on a step's microbatches until they are over.
 	OpPipeline = "pipeline"
+	// OpContribute hands in the vector that an EventContribute has asked for, and does not wait for the step's outcome.
+	OpContribute = "contribute"
 )
 
 // A Request is one line of JSON on the peer's socket.
@@ -37,7 +42,12 @@ type Request struct {
 	Idle bool `json:"idle,omitempty"`
 	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.
 	Repeats bool `json:"repeats,omitempty"`
-	// Trainers, with such a request, says among how many the tasks are shared out. Each may then have some ahead.
+	// Contributes, with such a request, says that too, and that the trainer hands its sum in at each EventContribute.
+	// The request then lasts until the step is decided. Any other ends before, and is followed by one OpAverage.
+	Contributes bool `json:"contributes,omitempty"`
+	// Serial, with a contribution, is that of its event. Its Input must not change until the step is decided.
+	Serial uint64 `json:"serial,omitempty"`
+	// Trainers, with a request for microbatches, says among how many the tasks are shared out. Each may then have some ahead.
 	Trainers uint8 `json:"trainers,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
@@ -102,6 +112,8 @@ const (
 	EventReady = "ready"
 	// EventNotice comes with a Notice, while a call goes on.
 	EventNotice = "notice"
+	// EventContribute asks for an OpContribute with its Serial, and for a new sum. Its Tally is of the sum that is to be handed in.
+	EventContribute = "contribute"
 )
 
 // The events that carry a Task, which the trainer must answer.
@@ -125,6 +137,8 @@ type Reply struct {
 	Run    *Run    `json:"run,omitempty"`
 	Task   *Task   `json:"task,omitempty"`
 	Tally  *Tally  `json:"tally,omitempty"`
+	// Serial names the contribution that an EventContribute asks for.
+	Serial uint64 `json:"serial,omitempty"`
 	// Notice is something that the trainer's owner should read.
 	Notice string `json:"notice,omitempty"`
 	// HandIn names the data that counts for this step: the first that the peer accepted.
@@ -356,6 +370,10 @@ type Task struct {
 	Lose func() `json:"-"`
 	// Weightless is for a Pass to say that the microbatch is done, and adds no weight in any stage. It is nil in a peer.
 	Weightless func() `json:"-"`
+	// Repeatable, RejectInput and Refuse are for a Pass to set an Answer's Repeatable, BadInput and Refused. They are nil in a peer.
+	Repeatable  func() `json:"-"`
+	RejectInput func() `json:"-"`
+	Refuse      func() `json:"-"`
 	// Repeat says that the stage has counted this microbatch already. Answer as usual, but add nothing to the sum.
 	Repeat bool `json:"repeat,omitempty"`
 	// Code is for a Pass to mark the tensors in its output. It is nil in a peer.
@@ -364,14 +382,25 @@ type Task struct {
 	Forget []uint64 `json:"forget,omitempty"`
 }
 
+// AliveEvery is how often a trainer should say that it is alive, while a request for microbatches is open.
+const AliveEvery = time.Second
+
 // An Answer ends a task. Its line is followed by Bytes of output.
 type Answer struct {
 	Bytes int `json:"bytes"`
 	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
 	InputSize float64 `json:"input_size,omitempty"`
 	Coded     []Coded `json:"coded,omitempty"`
-	// Lost says that the microbatch was given up, here or in another stage, so that this pass has added nothing to the sum.
+	// Alive makes the line no answer. It only says that the trainer is not frozen, and is sent every AliveEvery.
+	Alive bool `json:"alive,omitempty"`
+	// Repeatable says that a forward pass has drawn nothing at random, so that another replica's output can stand for this one.
+	Repeatable bool `json:"repeatable,omitempty"`
+	// Lost says that the microbatch was given up. The pass has added nothing to the sum, and has kept nothing.
 	Lost bool `json:"lost,omitempty"`
+	// BadInput says the same, and that the task's input is the cause: it is not finite, or is over MostSize.
+	BadInput bool `json:"bad_input,omitempty"`
+	// Refused says that the pass's own numbers were not finite, and that the sum may be spoilt.
+	Refused bool `json:"refused,omitempty"`
 	// Weightless says that it is done, and adds nothing in any stage, as when it is held out.
 	Weightless bool `json:"weightless,omitempty"`
 	// TookS is how long the pass took, and BesideS how long its input and output spent in the trainer's other threads.
