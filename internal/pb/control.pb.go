@@ -1411,7 +1411,9 @@ type Order struct {
 	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
 	// With overlap, that of the step after the open one.
 	NextCourse *Course `protobuf:"bytes,450,opt,name=next_course,json=nextCourse,proto3" json:"next_course,omitempty"`
-	Pace       *Pace   `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
+	// In a pipeline.
+	Work *WorkOrder `protobuf:"bytes,31,opt,name=work,proto3" json:"work,omitempty"`
+	Pace *Pace      `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	// All the stages in which the peer is a guest.
 	Duties []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
 	// How to reach those that the peer seeks.
@@ -1538,6 +1540,13 @@ func (x *Order) GetCourse() *Course {
 func (x *Order) GetNextCourse() *Course {
 	if x != nil {
 		return x.NextCourse
+	}
+	return nil
+}
+
+func (x *Order) GetWork() *WorkOrder {
+	if x != nil {
+		return x.Work
 	}
 	return nil
 }
@@ -2331,8 +2340,10 @@ type Report struct {
 	Fetches bool   `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
 	Shift   *Shift `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
 	// With overlap, that of a provisional course.
-	NextShift *Shift   `protobuf:"bytes,450,opt,name=next_shift,json=nextShift,proto3" json:"next_shift,omitempty"`
-	Traffic   *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	NextShift *Shift `protobuf:"bytes,450,opt,name=next_shift,json=nextShift,proto3" json:"next_shift,omitempty"`
+	// In a pipeline.
+	Work    *WorkReport `protobuf:"bytes,31,opt,name=work,proto3" json:"work,omitempty"`
+	Traffic *Traffic    `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
 	HasTrainer bool `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
 	Leaving    bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -2532,6 +2543,13 @@ func (x *Report) GetShift() *Shift {
 func (x *Report) GetNextShift() *Shift {
 	if x != nil {
 		return x.NextShift
+	}
+	return nil
+}
+
+func (x *Report) GetWork() *WorkReport {
+	if x != nil {
+		return x.Work
 	}
 	return nil
 }
@@ -3335,7 +3353,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3496,7 +3514,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xb8\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xe6\n" +
 	"\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3507,7 +3525,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
 	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x127\n" +
 	"\vnext_course\x18\xc2\x03 \x01(\v2\x15.swarmweave.v1.CourseR\n" +
-	"nextCourse\x12'\n" +
+	"nextCourse\x12,\n" +
+	"\x04work\x18\x1f \x01(\v2\x18.swarmweave.v1.WorkOrderR\x04work\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
 	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x120\n" +
 	"\x04ways\x18\f \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x04ways\x122\n" +
@@ -3626,8 +3645,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x1e\n" +
 	"\n" +
 	"weightless\x18\x03 \x01(\bR\n" +
-	"weightless\"\xfd\n" +
-	"\n" +
+	"weightless\"\xac\v\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3650,7 +3668,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\afetches\x18/ \x01(\bR\afetches\x12*\n" +
 	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x124\n" +
 	"\n" +
-	"next_shift\x18\xc2\x03 \x01(\v2\x14.swarmweave.v1.ShiftR\tnextShift\x120\n" +
+	"next_shift\x18\xc2\x03 \x01(\v2\x14.swarmweave.v1.ShiftR\tnextShift\x12-\n" +
+	"\x04work\x18\x1f \x01(\v2\x19.swarmweave.v1.WorkReportR\x04work\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
 	" \x01(\bR\n" +
@@ -3741,27 +3760,29 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Bounds)(nil),              // 40: swarmweave.v1.Bounds
 	(*Receipt)(nil),             // 41: swarmweave.v1.Receipt
 	(*Course)(nil),              // 42: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 43: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 44: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 45: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 46: swarmweave.v1.Position
-	(*Controls)(nil),            // 47: swarmweave.v1.Controls
-	(*Measures)(nil),            // 48: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 49: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 50: swarmweave.v1.Shift
-	(*Standing)(nil),            // 51: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 52: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 53: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 54: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 55: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 56: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 57: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 58: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 59: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 60: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 61: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 62: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 63: swarmweave.v1.Volunteer
+	(*WorkOrder)(nil),           // 43: swarmweave.v1.WorkOrder
+	(*Source_Holder)(nil),       // 44: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 45: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 46: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 47: swarmweave.v1.Position
+	(*Controls)(nil),            // 48: swarmweave.v1.Controls
+	(*Measures)(nil),            // 49: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 50: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 51: swarmweave.v1.Shift
+	(*WorkReport)(nil),          // 52: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 53: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 54: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 55: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 56: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 57: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 58: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 59: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 60: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 61: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 62: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 63: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 64: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 65: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3786,69 +3807,71 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	9,  // 19: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
 	42, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
 	42, // 21: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
-	11, // 22: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	12, // 23: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	43, // 24: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	43, // 25: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	44, // 26: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	45, // 27: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	46, // 28: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	14, // 29: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	47, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	13, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	34, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	34, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
-	10, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	9,  // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 37: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	48, // 38: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	30, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	31, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	49, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	16, // 42: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	20, // 43: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 44: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 45: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 46: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	50, // 47: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	50, // 48: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	19, // 49: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	51, // 50: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	52, // 51: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 52: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 53: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 54: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 55: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 56: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 57: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 58: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 59: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	53, // 60: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	54, // 61: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	55, // 62: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	56, // 63: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 64: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 65: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	57, // 66: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 67: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 68: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 69: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 70: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	58, // 71: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	59, // 72: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	60, // 73: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	61, // 74: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 75: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	41, // 76: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	62, // 77: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	63, // 78: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 79: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	69, // [69:80] is the sub-list for method output_type
-	58, // [58:69] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	43, // 22: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
+	11, // 23: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	12, // 24: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	44, // 25: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	44, // 26: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	45, // 27: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	46, // 28: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	47, // 29: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	14, // 30: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	48, // 31: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	13, // 32: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	34, // 33: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	34, // 34: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
+	10, // 35: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	9,  // 36: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 37: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	18, // 38: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	49, // 39: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	30, // 40: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	31, // 41: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	50, // 42: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	16, // 43: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	20, // 44: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 45: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 46: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 47: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	51, // 48: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	51, // 49: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	52, // 50: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	19, // 51: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	53, // 52: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	54, // 53: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 54: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 55: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 56: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 57: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 58: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 59: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 60: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 61: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	55, // 62: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	56, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	57, // 64: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	58, // 65: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 66: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 67: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	59, // 68: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 69: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 70: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 71: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 72: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	60, // 73: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	61, // 74: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	62, // 75: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	63, // 76: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 77: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	41, // 78: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	64, // 79: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	65, // 80: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 81: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	71, // [71:82] is the sub-list for method output_type
+	60, // [60:71] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3864,6 +3887,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[7].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}

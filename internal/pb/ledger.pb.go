@@ -1382,13 +1382,18 @@ type Receipt struct {
 	Stateful bool `protobuf:"varint,148,opt,name=stateful,proto3" json:"stateful,omitempty"`
 	// Why the round aborted. Empty if it committed.
 	Aborted string `protobuf:"bytes,13,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	// In a pipeline: the kind of that, as a step.Cause.
+	Cause string `protobuf:"bytes,18,opt,name=cause,proto3" json:"cause,omitempty"`
+	// In a pipeline: the try that has this outcome, if the step was opened, and the stage's seats that were fenced in it.
+	Key     *StepKey  `protobuf:"bytes,19,opt,name=key,proto3" json:"key,omitempty"`
+	Repairs []*Repair `protobuf:"bytes,20,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// All that the stage has had so far, in order. A step that rolls back is aborted.
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// From the first hand-in to the decision, on the coordinator's clock.
 	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// What that was forecast to be: at the first hand-in, or when the last death was noticed.
 	ForecastMs uint32 `protobuf:"varint,16,opt,name=forecast_ms,json=forecastMs,proto3" json:"forecast_ms,omitempty"`
-	// In a pipeline: how many of the step's microbatches are in no member's gradient, by their peers' counts.
+	// In a pipeline: how many of the step's microbatches are in no member's gradient.
 	LostMicrobatches uint32 `protobuf:"varint,450,opt,name=lost_microbatches,json=lostMicrobatches,proto3" json:"lost_microbatches,omitempty"`
 	// Names the stage's results up to this one: see package history.
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
@@ -1411,7 +1416,7 @@ type Receipt struct {
 	Voters []*Receipt_Voter `protobuf:"bytes,310,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Only in a training run.
 	Guard *Guard `protobuf:"bytes,210,opt,name=guard,proto3" json:"guard,omitempty"`
-	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
+	// Only in a pipeline: the Euclidean norm of all stages' results together.
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
 	Conducts []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
@@ -1610,6 +1615,27 @@ func (x *Receipt) GetAborted() string {
 		return x.Aborted
 	}
 	return ""
+}
+
+func (x *Receipt) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Receipt) GetKey() *StepKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Receipt) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
 }
 
 func (x *Receipt) GetRollbacks() []*Rollback {
@@ -2829,7 +2855,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xa3\x04\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\"\xa3\x04\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -2963,7 +2989,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12-\n" +
-	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xfd\x10\n" +
+	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xee\x11\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2989,7 +3015,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x13microbatches_before\x18\xd0\x04 \x01(\x04R\x12microbatchesBefore\x12\x1d\n" +
 	"\tdeposited\x18\x8c\x01 \x01(\bR\tdeposited\x12\x1b\n" +
 	"\bstateful\x18\x94\x01 \x01(\bR\bstateful\x12\x18\n" +
-	"\aaborted\x18\r \x01(\tR\aaborted\x125\n" +
+	"\aaborted\x18\r \x01(\tR\aaborted\x12\x14\n" +
+	"\x05cause\x18\x12 \x01(\tR\x05cause\x12(\n" +
+	"\x03key\x18\x13 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12/\n" +
+	"\arepairs\x18\x14 \x03(\v2\x15.swarmweave.v1.RepairR\arepairs\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x1f\n" +
@@ -3152,10 +3181,12 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Waiver)(nil),         // 34: swarmweave.v1.Waiver
 	(*Span)(nil),           // 35: swarmweave.v1.Span
 	(*Verdict)(nil),        // 36: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 37: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 38: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 39: swarmweave.v1.Guard
-	(*Mark)(nil),           // 40: swarmweave.v1.Mark
+	(*StepKey)(nil),        // 37: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 38: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 39: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 40: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 41: swarmweave.v1.Guard
+	(*Mark)(nil),           // 42: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	30, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -3185,33 +3216,35 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	25, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
 	26, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	37, // 27: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	38, // 28: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	38, // 29: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 30: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	13, // 31: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	27, // 32: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	39, // 33: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	15, // 34: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	28, // 35: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	20, // 36: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	18, // 37: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	20, // 38: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	18, // 39: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	40, // 40: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	20, // 41: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	20, // 42: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	20, // 43: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	20, // 44: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	29, // 45: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	20, // 46: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	23, // 47: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 48: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	37, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	38, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	39, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	40, // 30: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	40, // 31: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 32: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	13, // 33: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	27, // 34: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	41, // 35: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	15, // 36: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	28, // 37: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	20, // 38: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	18, // 39: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	20, // 40: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	18, // 41: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	42, // 42: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	20, // 43: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	20, // 44: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	20, // 45: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	20, // 46: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	29, // 47: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	20, // 48: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	23, // 49: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 50: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -3224,6 +3257,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}

@@ -92,6 +92,7 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 	if older.Epoch == newer.Epoch {
 		newer.Receipt = cmp.Or(newer.Receipt, older.Receipt)
 		newer.Schedule = cmp.Or(newer.Schedule, older.Schedule)
+		newer.Work = cmp.Or(newer.Work, older.Work)
 		newer.Course, newer.NextCourse = cmp.Or(newer.Course, older.Course), cmp.Or(newer.NextCourse, older.NextCourse)
 		newer.Pace = cmp.Or(newer.Pace, older.Pace)
 		for _, duty := range newer.Duties {

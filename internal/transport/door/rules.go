@@ -22,10 +22,11 @@ type rule struct {
 }
 
 const (
-	mostSeats   = 1 << 15 // more than the ledger can store
-	mostStages  = 1024
-	longestText = mostSeats / 8 // which is also a set of seats
-	unbounded   = MostCostBytes
+	mostSeats     = 1 << 15 // more than the ledger can store
+	mostStages    = 1024
+	mostOpenSteps = 8
+	longestText   = mostSeats / 8 // which is also a set of seats
+	unbounded     = MostCostBytes
 	// No store makes a larger file, or an empty one.
 	mostStateBytes = 1 << 40
 )
@@ -34,6 +35,10 @@ const (
 var rules = map[protoreflect.FullName]rule{
 	"Report.duties":              {most: mostStages},
 	"Report.seen":                {most: mostStages},
+	"WorkReport.steps":           {most: mostOpenSteps},
+	"WorkReport.asks":            {most: mostOpenSteps},
+	"SeatAccount.contributions":  {most: 256},
+	"SeatAccount.rejected":       {most: 256},
 	"Report.sought":              {most: 64},
 	"Report.landmarks_us":        {most: 64},
 	"Standing.saved":             {most: 256},
@@ -53,6 +58,10 @@ var rules = map[protoreflect.FullName]rule{
 	"Dataset.description":         {longest: 200},
 	"Progress.digest":             {longest: sha256.Size},
 	"Shift.seal_key":              {longest: 32},
+	"WorkReport.seal_key":         {longest: 32},
+	"SeatAccount.counted":         {most: unbounded},
+	"SeatAccount.yielded":         {most: unbounded},
+	"Contribution.cells":          {most: unbounded},
 	"Hello.version":               {longest: 64},
 	"Schedule.sealed":             {longest: unbounded},
 	"Schedule.moved_chunks":       {longest: unbounded},
@@ -73,6 +82,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Measures.residuals":      {signed: true},
 	"Sighting.log_sizes":      {signed: true},
 	"HandIn.weight":           {judged: true},
+	"Contribution.weight":     {judged: true},
 	"HandIn.norm":             {judged: true},
 	"Progress.means_chunks":   {longest: unbounded},
 	"Progress.part_error":     {judged: true},
