@@ -62,7 +62,7 @@ type Rollback struct {
 	AtStep uint64 `json:"at_step"`
 }
 
-// A Member is one contribution to an average.
+// A Member is one peer's part in an average.
 type Member struct {
 	ID     string `json:"id"`
 	Name   string `json:"name"`
@@ -79,6 +79,16 @@ type Member struct {
 	// With a target: how it was coded, and the mean of that in bits a value, without the chunks' heads.
 	Coding []Range `json:"coding,omitempty"`
 	Bits   float64 `json:"bits,omitempty"`
+	// Contributions, in a pipeline, are those that its peer has folded into the hand-in, in order. Any after the first is a repair.
+	Contributions []Contribution `json:"contributions,omitempty"`
+}
+
+// A Contribution is one sum that a trainer has handed in.
+type Contribution struct {
+	Serial uint64  `json:"serial"`
+	Weight float64 `json:"weight"`
+	// Microbatches counts them. In a ring's first stage, each loss counts as one more.
+	Microbatches int `json:"microbatches"`
 }
 
 // Claim is the weight that the member handed in.

@@ -24,13 +24,15 @@ type round struct {
 	// waiting has the peers that have handed in and have no answer, and struck those that a fault has touched.
 	waiting map[string]bool
 	struck  map[string]bool
+	// contributors get their answer by asking for the result.
+	contributors map[string]bool
 }
 
 func newRound(step uint64, stages int) *round {
 	return &round{
 		step: step, stages: stages, opened: time.Now(), uploads: map[string]time.Time{},
 		moments: map[scenario.Moment]bool{}, outcomes: map[int]*trainer.Receipt{},
-		waiting: map[string]bool{}, struck: map[string]bool{},
+		waiting: map[string]bool{}, struck: map[string]bool{}, contributors: map[string]bool{},
 	}
 }
 
@@ -41,7 +43,7 @@ func (r *round) observe(event history.Event) scenario.Moment {
 	}
 	switch event.Kind {
 	case history.HandIn:
-		r.waiting[event.Name] = true
+		r.waiting[event.Name], r.contributors[event.Name] = true, event.Serial > 0
 		if event.Weight > 0 {
 			r.uploads[event.Name] = cmp.Or(r.uploads[event.Name], time.Now())
 		}
@@ -49,7 +51,8 @@ func (r *round) observe(event history.Event) scenario.Moment {
 	case history.Holding:
 		return r.reach(scenario.AtCommit)
 	case history.Reply:
-		if event.Op == trainer.OpAverage && event.Code != trainer.CodeUnavailable {
+		isAnswer := event.Op == trainer.OpAverage || r.contributors[event.Name] && event.Receipt != nil
+		if isAnswer && event.Code != trainer.CodeUnavailable {
 			delete(r.waiting, event.Name)
 		}
 		if event.Receipt != nil {

@@ -28,11 +28,33 @@ const (
 	weightlessHandIn = "0000000000000001"
 )
 
-// An input is one member's contribution.
+// An input is one member's vector: one hand-in, or several that its peer has folded together.
 type input struct {
-	vector history.Vector
+	folded []history.Event
 	weight float64
 	group  int
+}
+
+func inputOf(folded []history.Event) input {
+	in := input{folded: folded}
+	for _, e := range folded {
+		in.weight += e.Weight
+	}
+	return in
+}
+
+// fill makes an input's values in the block that was last sought. Each fold rounds to float32.
+func (w *workspace) fill(block []byte, in input) {
+	w.inputs.Fill(block, in.folded[0].Vector())
+	weight := in.folded[0].Weight
+	for _, e := range in.folded[1:] {
+		w.folding = mean{}
+		w.folding.add(block, weight)
+		w.inputs.Fill(block, e.Vector())
+		w.folding.add(block, e.Weight)
+		w.folding.store(block)
+		weight += e.Weight
+	}
 }
 
 func (r *round) handInOf(in input) string {
@@ -41,7 +63,7 @@ func (r *round) handInOf(in input) string {
 	}
 	digest := digestOf(r.Work.Values(), func(w *workspace, offset, size uint64) []byte {
 		r.inputs.Seek(&w.inputs, r.step, offset/4)
-		w.inputs.Fill(w.block[:size], in.vector)
+		w.fill(w.block[:size], in)
 		return w.block[:size]
 	})
 	return digest[:handInDigits]
@@ -77,9 +99,9 @@ func groupsOf(inputs []input) [][]input {
 
 // A workspace is one worker's memory.
 type workspace struct {
-	block        [history.BlockBytes]byte
-	inputs       history.Block
-	group, stage mean
+	block                 [history.BlockBytes]byte
+	inputs                history.Block
+	folding, group, stage mean
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -89,7 +111,7 @@ func (w *workspace) averageBlock(block []byte, groups [][]input) {
 	for _, members := range groups {
 		w.group = mean{}
 		for _, m := range members {
-			w.inputs.Fill(block, m.vector)
+			w.fill(block, m)
 			w.group.add(block, m.weight)
 		}
 		w.group.store(block)

@@ -14,7 +14,7 @@ func BenchmarkStageRound(b *testing.B) {
 	r := &round{run: &run{Scenario: s, inputs: history.InputsOf(s)}}
 	var inputs []input
 	for i := range members {
-		inputs = append(inputs, input{vector: history.Vector{Seed: uint64(i)}, weight: 3, group: i % 2})
+		inputs = append(inputs, input{folded: []history.Event{{Seed: uint64(i)}}, weight: 3, group: i % 2})
 	}
 	b.SetBytes(members * values * 4)
 	for b.Loop() {

@@ -55,7 +55,10 @@ func Judge(s *scenario.Scenario, events []history.Event, only uint64) (*Report, 
 	if err != nil {
 		return nil, err
 	}
-	inParallel(len(r.rounds), roundsAtOnce, func(i int) { r.rounds[i].findCounted() })
+	inParallel(len(r.rounds), roundsAtOnce, func(i int) {
+		r.rounds[i].findCounted()
+		r.rounds[i].findStart()
+	})
 	r.checkPlans()
 	r.checkProcesses()
 	r.checkEjections()

@@ -35,7 +35,7 @@ func (r *round) checkDeadline() {
 	if r.committed() {
 		deadlineS := r.deadlineS(span{clockS, min(r.decidedS, r.endS)})
 		for _, c := range r.counted {
-			if c.handIn.AtS-clockS > deadlineS {
+			if c.handIn.AtS-clockS > deadlineS && !r.isRepair(c) {
 				r.violate(MissedDeadline, "%s is counted, but handed in after %.1f s", c.Name, c.handIn.AtS-clockS)
 			}
 		}
@@ -45,6 +45,17 @@ func (r *round) checkDeadline() {
 	}
 	r.checkWaitForOthers()
 	r.checkDroppedAreTold()
+}
+
+// isRepair is true of a contribution that came once the stage's had been whole. It has a deadline of its own, within the hard end.
+func (r *round) isRepair(c contribution) bool { return c.handIn.AtS > r.wholeS }
+
+// lastRepairS is how long after that the last came which counts.
+func (r *round) lastRepairS() (lateS float64) {
+	for _, c := range r.counted {
+		lateS = max(lateS, c.handIn.AtS-r.wholeS)
+	}
+	return lateS
 }
 
 func (r *round) deadlineS(during span) float64 {
@@ -106,7 +117,7 @@ func (r *round) overrun(mostS float64) (_ Rule, what string) {
 	if whole.fromS == never {
 		return "", ""
 	}
-	tookS, allowedS := min(mostS, whole.toS-whole.fromS), max(r.deadlineS(whole), r.lastDownloadS(whole))+r.retriesS(whole)+commitS
+	tookS, allowedS := min(mostS, whole.toS-whole.fromS), max(r.deadlineS(whole)+r.lastRepairS(), r.lastDownloadS(whole))+r.retriesS(whole)+commitS
 	switch ledS := min(mostS, r.ledS(whole)); {
 	case !r.someoneListened(whole):
 	case ledS > r.Work.HardEndS():
@@ -131,6 +142,9 @@ func (r *round) decisionS() float64 {
 // An early one counts from the end of its stage's microbatches, even if all the others are then late.
 func (r *round) clockStartS() float64 {
 	startS, plannedS := never, min(r.startS, r.computedS())
+	if r.repairs {
+		plannedS = r.wholeS
+	}
 	for _, p := range r.parts {
 		for _, e := range p.handIns {
 			if atS := max(e.AtS, plannedS); valid(e) && !r.away(p.Name, span{e.AtS, atS + hearingS}) {

@@ -73,7 +73,7 @@ func (r *run) follow(peer scenario.Peer) {
 			returns = append(returns, ableS...)
 			continue
 		}
-		if slices.ContainsFunc(p.handIns, isDiverged) { // it must be refused, and then needs its state like a joiner
+		if round.hasDiverged(peer.Name) { // it must be refused, and then needs its state like a joiner
 			returns = append(returns, round.decidedS)
 			continue
 		}

@@ -144,16 +144,21 @@ func (r *round) findInputs() []input {
 			r.violate(CountedTwice, "%s is counted again, with hand-in %s", m.Name, m.HandIn)
 		}
 		seen[m.ID], seen["hand-in "+m.HandIn] = true, true
+		for i, c := range m.Contributions {
+			if slices.ContainsFunc(m.Contributions[:i], func(earlier trainer.Contribution) bool { return earlier.Serial == c.Serial }) {
+				r.violate(CountedTwice, "%s is counted again, with its contribution %d", m.Name, c.Serial)
+			}
+		}
 	}
 	inputs := []input{}
 	for _, m := range r.receipt.Members {
-		i := slices.IndexFunc(r.counted, func(c contribution) bool { return c.isOf(m) })
-		if i < 0 || !r.names(m, r.counted[i].handIn) {
+		folded := r.handInsOf(m)
+		if isIdle := r.repairs && m.Weight == 0; !isIdle && (folded == nil || !r.names(m, folded)) { // it need not hand in nothing
 			r.violate(FalseMember, "%s is counted with hand-in %s and weight %v, but its trainer sent no such valid vector",
 				m.Name, m.HandIn, m.Weight)
 			continue
 		}
-		inputs = append(inputs, input{vector: r.counted[i].handIn.Vector(), weight: m.Weight, group: m.Group})
+		inputs = append(inputs, input{folded: folded, weight: m.Weight, group: m.Group})
 	}
 	if len(inputs) < len(r.receipt.Members) {
 		return nil

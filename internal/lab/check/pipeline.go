@@ -1,15 +1,18 @@
 package check
 
 import (
+	"cmp"
 	"slices"
+
+	"github.com/commonweal/swarmweave/internal/lab/history"
 )
 
 // In a pipeline, a member's weight is the microbatches that its trainer finished: each with the right bytes, under
 // the plan in force, after the next stage had finished it, and nowhere else in its stage.
 
-// computedS is when a trainer first heard that all of its stage's microbatches were over.
+// computedS is when a trainer first heard that all of its stage's microbatches were over, or its contributions were whole.
 func (r *round) computedS() float64 {
-	atS := never
+	atS := r.wholeS
 	for _, e := range r.worked[r.step] {
 		if e.Code == "" && !e.Early && slices.Contains(e.Passes.Stages, r.stage) {
 			atS = min(atS, e.AtS)
@@ -24,6 +27,51 @@ func (r *round) checkMicrobatchesEnd() {
 	if tookS := min(r.computedS(), r.decidedS, r.endS) - startS; begun && r.stage == 0 && r.Work.MicrobatchesWithinS > 0 && tookS > r.Work.MicrobatchesWithinS {
 		r.violate(MissedDeadline, "the step's microbatches took %.1f s, and the scenario allows %.1f", tookS, r.Work.MicrobatchesWithinS)
 	}
+}
+
+// findStart starts a round that takes contributions once those have every microbatch. A later one is a repair, and does not start it again.
+func (r *round) findStart() {
+	if !r.repairs {
+		return
+	}
+	var sums []contribution
+	for _, p := range r.parts {
+		for _, e := range p.handIns {
+			if work := r.workBehind(e); work != nil && valid(e) && r.isOfLastTry(work.Passes) {
+				sums = append(sums, contribution{handIn: e, work: work})
+			}
+		}
+	}
+	slices.SortFunc(sums, func(a, b contribution) int { return cmp.Compare(a.handIn.AtS, b.handIn.AtS) })
+	batch, handedIn := r.Work.Microbatches, 0
+	if r.committed() {
+		batch = len(slices.Compact(r.batch()))
+	}
+	for i, sum := range sums {
+		if handedIn += len(sum.work.Passes.Backward); handedIn >= batch && r.standing(sums[:i+1], sum.handIn.AtS) >= batch {
+			r.startS, r.wholeS = sum.handIn.AtS, sum.handIn.AtS
+			return
+		}
+	}
+}
+
+func (r *round) isOfLastTry(passes *history.Passes) bool {
+	return (passes.Base == nil || *passes.Base == r.base()) && (r.receipt == nil || slices.Contains(passes.Plans, r.receipt.Plan))
+}
+
+// standing counts the microbatches of the sums that no fault may have made void by some time.
+func (r *round) standing(sums []contribution, atS float64) int {
+	microbatches := map[uint64]bool{}
+	for _, sum := range sums {
+		counts := slices.ContainsFunc(r.counted, func(c contribution) bool { return c.handIn.Seed == sum.handIn.Seed })
+		isStruck := func(f *fault) bool { return f.overlaps(span{sum.work.Passes.BeganS, atS + hearingS}) }
+		if counts || !slices.ContainsFunc(r.faultsOn[sum.handIn.Name], isStruck) {
+			for _, microbatch := range sum.work.Passes.Backward {
+				microbatches[microbatch] = true
+			}
+		}
+	}
+	return len(microbatches)
 }
 
 func (r *round) checkMicrobatches() {
@@ -48,7 +96,7 @@ func (r *round) checkMicrobatches() {
 		if m.Weight == 0 {
 			continue
 		}
-		if work == nil || work.Code != "" || float64(len(work.Passes.Backward))*boastOf(c.handIn) != m.Claim() {
+		if work == nil || work.Code != "" || float64(len(work.Passes.Backward))*boastOf(c.handIn) != c.handIn.Weight {
 			r.violate(FalseMember, "%s is counted with weight %v, but its trainer did not finish that many microbatches", m.Name, m.Weight)
 			continue
 		}

@@ -186,7 +186,10 @@ func inputOf(name string, receipt *trainer.Receipt) []byte {
 }
 
 // plainAverage is docs/local-api.md on whole vectors, to hold the checker's streaming against.
-func plainAverage(receipt *trainer.Receipt) []byte {
+func plainAverage(receipt *trainer.Receipt) []byte { return averageWith(receipt, nil) }
+
+// averageWith takes the vectors of those, by name, that have another than their first.
+func averageWith(receipt *trainer.Receipt, others map[string][]byte) []byte {
 	var means [][]byte
 	var totals []float64
 	for group := range 2 {
@@ -194,7 +197,11 @@ func plainAverage(receipt *trainer.Receipt) []byte {
 		var weights []float64
 		for _, m := range receipt.Members {
 			if m.Group == group && m.Weight > 0 {
-				vectors, weights = append(vectors, inputOf(m.Name, receipt)), append(weights, m.Weight)
+				vector, isOther := others[m.Name]
+				if !isOther {
+					vector = inputOf(m.Name, receipt)
+				}
+				vectors, weights = append(vectors, vector), append(weights, m.Weight)
 			}
 		}
 		if mean, total := plainMean(vectors, weights); total > 0 {

@@ -26,6 +26,9 @@ type run struct {
 	handIns     []history.Event
 	accepted    map[naming]bool
 	worked      map[uint64][]history.Event // by step
+	diverged    map[turn]bool
+	// repairs says that the product is a pipeline that takes contributions, as those after release 0.2.0 do.
+	repairs bool
 	// toldStage is that of the receipt with which a hand-in was answered.
 	toldStage map[turn]int
 	// rounds are in order of step, then stage.
@@ -66,9 +69,10 @@ type round struct {
 	*run
 	step  uint64
 	stage int
-	// startS is the first hand-in, and decidedS the first reply that had a receipt.
+	// startS is the first hand-in, or the one that makes a stage's contributions whole, and decidedS the first reply that had a receipt.
 	startS, decidedS float64
-	timed            bool // some hand-in was not early
+	timed            bool    // some hand-in was not early
+	wholeS           float64 // never, if the product takes no contributions or these were never whole
 	// receipt is the first that anyone saw, and sightings are all events that show one.
 	receipt   *trainer.Receipt
 	sightings []history.Event
@@ -98,7 +102,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 		firstStartS: map[string]float64{}, faultsOn: map[string][]*fault{}, ledgers: map[string]bool{},
 		stepStartS: map[uint64]float64{}, sentBytes: map[uint64]map[string]uint64{}, toldStage: map[turn]int{},
 		worked: map[uint64][]history.Event{}, byKind: map[history.Kind][]history.Event{},
-		lineStartS: map[string]float64{}, traces: map[string]trace{}, accepted: map[naming]bool{},
+		lineStartS: map[string]float64{}, traces: map[string]trace{}, accepted: map[naming]bool{}, diverged: map[turn]bool{},
 	}
 	for _, p := range s.Peers() {
 		r.peers[p.Name] = p
@@ -106,7 +110,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 	for i := range s.Work.Rounds * s.Work.Stages {
 		r.rounds = append(r.rounds, &round{
 			run: r, step: uint64(1 + i/s.Work.Stages), stage: i % s.Work.Stages,
-			startS: never, decidedS: never, parts: map[string]*part{},
+			startS: never, decidedS: never, wholeS: never, parts: map[string]*part{},
 		})
 	}
 	// The plans come last in a history, but they say to which round a hand-in belongs.
@@ -128,6 +132,10 @@ func (r *run) addToRun(e history.Event) error {
 	if e.ID != "" {
 		r.nameOf[e.ID] = e.Name
 	}
+	if e.Diverged {
+		r.diverged[turn{e.ID, e.Step}] = true
+	}
+	r.repairs = r.repairs || e.Serial > 0 || e.Receipt != nil && slices.ContainsFunc(e.Receipt.Members, hasContributions)
 	switch e.Kind {
 	case history.Started:
 		r.addStart(e)

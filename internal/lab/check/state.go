@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 // A stage's state follows from its committed averages. Nobody may contribute on any other, or be given any other.
@@ -44,19 +45,24 @@ func (r *run) checkStates(events []history.Event) {
 	}
 }
 
-func isDiverged(handIn history.Event) bool { return handIn.Diverged }
+// hasDiverged reports whether a peer's trainer has made any request of the step on other weights than its stage's.
+func (r *round) hasDiverged(name string) bool {
+	for at := range r.diverged {
+		if at.step == r.step && r.nameOf[at.id] == name {
+			return true
+		}
+	}
+	return false
+}
 
 // checkRefusals holds that only a replica which has diverged is called so, unless the step was given up for a tie.
 func (r *round) checkRefusals() {
 	if r.receipt == nil {
 		return
 	}
-	tied := false
-	for _, p := range r.parts {
-		tied = tied || (!r.committed() && slices.ContainsFunc(p.handIns, isDiverged))
-	}
+	tied := !r.committed() && slices.ContainsFunc(r.receipt.Dropped, func(d trainer.Drop) bool { return r.hasDiverged(d.Name) })
 	for _, drop := range r.receipt.Dropped {
-		if p := r.parts[drop.Name]; drop.Reason == "diverged" && !tied && (p == nil || !slices.ContainsFunc(p.handIns, isDiverged)) {
+		if drop.Reason == "diverged" && !tied && !r.hasDiverged(drop.Name) {
 			r.violate(WrongRefusal, "%s is refused as diverged, but had the stage's state", drop.Name)
 		}
 	}

@@ -74,7 +74,7 @@ func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 		length := min(blockValues, codings.Values-first)
 		r.inputs.Seek(&w.inputs, r.step, uint64(first))
 		piece := codings.Result(first, length, func(member int) []byte {
-			w.inputs.Fill(w.block[:4*length], inputs[member].vector)
+			w.fill(w.block[:4*length], inputs[member])
 			return w.block[:4*length]
 		})
 		blocks[i] = summary{hash: history.HashBlock(piece.Plain), squares: piece.Squares, error: piece.Error}

@@ -26,7 +26,7 @@ const (
 
 // What trainers do. Each has Name, ID, Stage and Step.
 const (
-	// HandIn is written just before each `average` request: Weight, Seed, Gain, Spread, Poisoned, Boastful, and the Plan of
+	// HandIn is written just before each `average` or `contribute` request: Serial, Weight, Seed, Gain, Spread, Poisoned, Boastful, and the Plan of
 	// the peer's latest status, if known.
 	HandIn Kind = "hand_in"
 	// Accepted is the peer's word that the vector with that Seed is on its way, under the name HandIn.
@@ -34,7 +34,7 @@ const (
 	// Began is a trainer's first pass in a step, if that is of the first stage and the run has overlap.
 	Began Kind = "began"
 	// Worked is the end of each `pipeline` request, even one cut short: Code, Message, Passes, and the Microbatches
-	// that the peer says were finished.
+	// that the peer says were finished. It is also each sum that the peer asks for, with its Serial. No pass is in two.
 	Worked Kind = "worked"
 	// Query is written just before each `result` request.
 	Query Kind = "query"
@@ -99,6 +99,8 @@ type Event struct {
 	Step  uint64 `json:"step,omitempty"`
 	Plan  uint64 `json:"plan,omitempty"`
 
+	// Serial names a contribution. It is 0 for a trainer that hands in once.
+	Serial   uint64  `json:"serial,omitempty"`
 	Weight   float64 `json:"weight,omitempty"`
 	Seed     uint64  `json:"seed,omitempty,string"`
 	Gain     float32 `json:"gain,omitempty"`
@@ -108,11 +110,11 @@ type Event struct {
 	Boastful bool `json:"boastful,omitempty"`
 	// State, in a HandIn, is the one that the gradient was computed on.
 	State State `json:"state,omitempty,string"`
-	// Diverged says that the fault skip has made that another than the stage's.
+	// Diverged says that the fault skip has made that another than the stage's. Worked and Query have it too.
 	Diverged bool `json:"diverged,omitempty"`
 	// Microbatches counts those that a HandIn's gradient comes from, if a pipeline ran.
 	Microbatches int `json:"microbatches,omitempty"`
-	// Early says that the peer was released from them while the rest of its stage computed.
+	// Early says that the rest of its stage may still compute.
 	Early  bool    `json:"early,omitempty"`
 	Passes *Passes `json:"passes,omitempty"`
 

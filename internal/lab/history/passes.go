@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Passes is a trainer's own account of its microbatches in one step.
+// Passes is a trainer's own account of the microbatches of one sum.
 type Passes struct {
 	// Base is the step after whose state they were made, if the trainer has one.
 	Base *uint64 `json:"base,omitempty"`

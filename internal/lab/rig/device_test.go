@@ -16,7 +16,7 @@ import (
 func newModel(ctx context.Context, graphs *int) *stageModel {
 	s := &scenario.Scenario{Work: scenario.Work{Stages: 1, ComputeS: 6, UpdateS: 8, Graphs: graphs}}
 	r := &Rig{Config: Config{Scenario: s, Cast: cast.Cast{{Peer: scenario.Peer{Compute: 2}}}}}
-	return &stageModel{trainee: &trainee{rig: r, ctx: ctx}, request: ctx, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
+	return &stageModel{trainee: &trainee{rig: r, ctx: ctx}, request: ctx, kept: map[uint64]bool{}, lost: map[uint64]bool{}, draws: map[uint64]draws{}}
 }
 
 func (m *stageModel) passes(event string, microbatches ...uint64) {

@@ -95,14 +95,14 @@ func (in *input) discard() {
 	_ = os.Remove(in.path) // the sweeper tries again
 }
 
-// vector differs with each life and each retake, as a real gradient would.
-func (t *trainee) vector(step uint64) history.Vector {
-	return history.Vector{Seed: history.InputSeed(t.rig.Scenario.Seed, t.peer.Name, step, t.life+int(t.model.retakes.Load())<<16)}
+// vector differs with each life, each retake and each of a step's earlier contributions, as a real gradient would.
+func (t *trainee) vector(step uint64, earlier int) history.Vector {
+	return history.Vector{Seed: history.InputSeed(t.rig.Scenario.Seed, t.peer.Name, step, t.life+int(t.model.retakes.Load())<<16+earlier<<8)}
 }
 
 // gradient is the vector as a trainee's conduct makes it, and in the real job the number of its microbatches too.
-func (t *trainee) gradient(step uint64, microbatches int) history.Vector {
-	v, work, strikes := t.vector(step), t.rig.Scenario.Work, t.rig.inForce()
+func (t *trainee) gradient(step uint64, earlier, microbatches int) history.Vector {
+	v, work, strikes := t.vector(step, earlier), t.rig.Scenario.Work, t.rig.inForce()
 	if work.IsRealJob() && microbatches > 0 {
 		mean := float64(work.Microbatches) / float64(max(1, t.status.Load().StagePeers))
 		v.Spread = float32(math.Sqrt(mean / float64(microbatches)))
@@ -131,7 +131,7 @@ func (t *trainee) prepare(step uint64) *input {
 			t.rig.inputs.recycle(in)
 		}
 	}
-	in := t.rig.inputs.begin(step, t.vector(step))
+	in := t.rig.inputs.begin(step, t.vector(step, 0))
 	t.prepared[step] = in
 	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, 0) }) })
 	return in

@@ -47,6 +47,8 @@ func (t *trainee) compute(round round, handIn *history.Event) (time.Time, string
 type shift struct {
 	cancel context.CancelFunc
 	worked chan history.Event
+	// sums has the record of each that the peer asks for.
+	sums chan history.Event
 }
 
 // awaitWork takes up the step's request if that was made ahead, and has the next step's run beside it.
@@ -72,23 +74,41 @@ func (t *trainee) beginWork(step uint64) {
 	}
 	t.dropWork(func(other uint64) bool { return other+1 < step })
 	ctx, cancel := context.WithCancel(t.ctx)
-	s := &shift{cancel: cancel, worked: make(chan history.Event, 1)}
+	s := &shift{cancel: cancel, worked: make(chan history.Event, 1), sums: make(chan history.Event, 1)}
 	t.shifts[step] = s
-	stage := &stageModel{trainee: t, request: ctx, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
+	stage := &stageModel{trainee: t, request: ctx, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}, draws: map[uint64]draws{}}
 	client := t.client
 	client.State, client.History, client.Sketch, client.Repeats = t.model.at, t.model.history(), t.sketch(), true
 	if client.State != nil {
 		stage.Base = &client.State.Step
+	}
+	isDiverged := t.model.diverged
+	record := func(tally trainer.Tally) history.Event {
+		passes := stage.Passes
+		stage.Passes = history.Passes{Base: passes.Base}
+		return history.Event{
+			Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &passes,
+			Microbatches: tally.Finished, Early: tally.Early || client.Contributes, Diverged: isDiverged,
+		}
+	}
+	client.Contributes = t.contributes()
+	client.OnEvent = func(reply trainer.Reply) {
+		if reply.Event == trainer.EventContribute {
+			sum := record(*reply.Tally)
+			sum.Serial = reply.Serial
+			t.rig.tell(sum)
+			select {
+			case s.sums <- sum:
+			case <-ctx.Done():
+			}
+		}
 	}
 	t.errands.Go(func() {
 		defer cancel()
 		tally, err := client.Pipeline(ctx, step, t.unlessIdle(stage.pass))
 		t.device.dropGraphs(step)
 		stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
-		event := history.Event{
-			Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,
-			Microbatches: tally.Finished, Early: tally.Early,
-		}
+		event := record(tally)
 		event.Code, event.Message = codeOf(err)
 		t.rig.tell(event)
 		s.worked <- event

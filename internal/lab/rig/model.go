@@ -56,8 +56,12 @@ func (t *trainee) sketch() []trainer.SketchPart {
 
 // takePart trains in a round, but only on the state that the round's step needs.
 func (t *trainee) takePart(round round) {
+	train := t.train
+	if t.contributes() {
+		train = t.contributeTo
+	}
 	if !t.hasModel() {
-		t.train(round)
+		train(round)
 		return
 	}
 	for t.catchUp() && !round.isOver() && t.model.at.Step < round.step {
@@ -65,7 +69,7 @@ func (t *trainee) takePart(round round) {
 			round.sleep(t.ctx, wait.PollInterval)
 			continue
 		}
-		if t.train(round) != trainer.CodeStale {
+		if train(round) != trainer.CodeStale {
 			t.catchUp() // so that a dropped peer uses the pause
 			return
 		}

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Rig struct {
 	inputs  *inputs
 	meter   *meter
 	hashers limiter
+	// isReleased says that the product is release 0.2.0, whose peers take no contributions.
+	isReleased bool
 	// Everything that the rig starts ends with ctx, and is counted in tasks.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -72,7 +75,11 @@ const maxSocketPathBytes = 103
 // New brings up the network. With several machines it waits for all of them.
 func New(config Config) (*Rig, error) {
 	r := &Rig{Config: config, rounds: newRounds(), begun: make(chan struct{}), latest: map[int]*process{}, heals: map[int][]func(){}}
-	var err error
+	version, err := command(r.Product, "--version").Output()
+	if err != nil {
+		return nil, fmt.Errorf("ask %s for its version: %w", r.Product, err)
+	}
+	r.isReleased = bytes.Contains(version, []byte("(protocol 9)"))
 	if r.sweeper, err = sweep.Start(command(r.Binary, "lab", "sweep")); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// lostMark goes both ways in place of a microbatch that some stage has refused.
+// lostMark goes both ways in place of a microbatch that a trainer which hands in once has refused.
 var lostMark = []byte("lost")
 
 // A stageModel stands in for a stage's layers. It checks every byte that it is given, and takes its time.
@@ -24,8 +26,14 @@ type stageModel struct {
 	step    uint64
 	kept    map[uint64]bool // the microbatches between their two passes
 	lost    map[uint64]bool // those of them that were refused, here or earlier
+	draws   map[uint64]draws
 	output  []byte
 }
+
+// In a scenario with dropout, each parcel ends with a number that stands for all masks so far. A gradient has its activation's.
+type draws struct{ in, out uint64 }
+
+const drawBytes = 8
 
 func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte {
 	m.awaitThaw(m.request)
@@ -40,12 +48,14 @@ func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte 
 		in, out = out, in
 	}
 	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
+	input, draw := m.cutDraw(input)
 	if m.lost[task.Microbatch] = backward && m.lost[task.Microbatch] || m.refuses(task, input); m.lost[task.Microbatch] {
-		m.giveUp(task)
+		m.giveUp(task, input)
 	} else {
 		m.take(in, input)
 		m.make(out)
 		m.mark(task, out)
+		m.draw(task, backward, draw)
 		if isDone := m.spend(began, task.Microbatch, backward); isDone && backward && !task.Repeat {
 			m.Backward = append(m.Backward, task.Microbatch)
 		}
@@ -107,8 +117,46 @@ func (m *stageModel) refuses(task trainer.Task, input []byte) bool {
 	return task.MostSize > 0 && size > float64(task.MostSize)
 }
 
-func (m *stageModel) giveUp(task trainer.Task) {
+func (m *stageModel) cutDraw(input []byte) (rest []byte, draw uint64) {
+	if !m.rig.Scenario.HasDropout() || len(input) <= drawBytes {
+		return input, 0
+	}
+	end := len(input) - drawBytes
+	return input[:end], binary.LittleEndian.Uint64(input[end:])
+}
+
+// draw ends the output with its number. It holds that a gradient was made for the very output of the forward pass.
+func (m *stageModel) draw(task trainer.Task, backward bool, given uint64) {
+	own := m.draws[task.Microbatch]
+	passedOn := own.in
+	switch {
+	case backward && given != own.out && task.Stage+1 < task.Stages && m.rig.Scenario.Work.PlainActivationBytes() > 0:
+		m.Wrong = append(m.Wrong, task.Microbatch)
+	case backward:
+	case m.peer.Trainer == scenario.Dropout:
+		passedOn = rand.Uint64()
+		m.draws[task.Microbatch] = draws{given, passedOn}
+	default:
+		if m.contributes() {
+			task.Repeatable()
+		}
+		passedOn, m.draws[task.Microbatch] = given, draws{given, given}
+	}
+	if m.rig.Scenario.HasDropout() && len(m.output) > 0 {
+		m.output = binary.LittleEndian.AppendUint64(m.output, passedOn)
+	}
+}
+
+func (m *stageModel) giveUp(task trainer.Task, input []byte) {
 	m.device.release(graph{m.step, task.Microbatch})
+	if !m.rig.isReleased { // nothing more comes of this pass
+		m.kept[task.Microbatch] = false
+	}
+	if m.contributes() && !bytes.Equal(input, lostMark) {
+		m.output = nil
+		task.RejectInput()
+		return
+	}
 	if len(m.output) > 0 {
 		m.output = append(m.output[:0], lostMark...)
 	}

@@ -111,22 +111,10 @@ var flawedValues = map[scenario.Flaw]float32{scenario.NaN: float32(math.NaN()), 
 func (t *trainee) train(round round) string {
 	t.step.Store(round.step)
 	handIn := history.Event{Kind: history.HandIn, Step: round.step, Weight: t.peer.Weight, State: t.model.state, Diverged: t.model.diverged}
-	flaw := round.flaws[t.host]
-	handIn.Poisoned = t.peer.Weight > 0 && flaw != ""
-
 	computed, code := t.compute(round, &handIn)
-	vector, path := t.gradient(round.step, handIn.Microbatches), ""
-	handIn.Seed = vector.Seed
-	var in *input
-	if handIn.Weight > 0 {
-		in = t.input(round.step, vector, flawedValues[flaw])
-		path, handIn.Gain, handIn.Spread = in.path, vector.Gain, vector.Spread
-	}
-	if handIn.Boastful = handIn.Weight > 0 && t.rig.inForce().Has(t.host, scenario.Boasts); handIn.Boastful {
-		handIn.Weight *= scenario.Boast
-	}
-	if flaw == scenario.AbsurdWeight && handIn.Weight > 0 {
-		handIn.Weight = 1e15
+	in, path := t.makeInput(round, &handIn, 0), ""
+	if in != nil {
+		path = in.path
 	}
 	round.sleep(t.ctx, scenario.Seconds(t.peer.ReadyAfterS)-time.Since(computed))
 	tried := false
@@ -148,22 +136,44 @@ func (t *trainee) train(round round) string {
 		}
 		round.sleep(t.ctx, retryInterval)
 	}
-	switch code {
-	case "":
-		t.workAhead(round.step + 2)
-	case trainer.CodeAborted, trainer.CodeStale:
-		t.dropWork(anyStep)
-	}
-
-	if in != nil && undecided(code) {
-		in.discard()
-	} else if in != nil {
-		t.rig.inputs.recycle(in)
-	}
+	t.endStep(round.step, code, in)
 	if tried && code != "" && code != trainer.CodeAborted && t.rig.inForce().Sound(t.host) && t.rig.Scenario.Work.HasBarrier() {
 		t.askForResult(round.step)
 	}
 	return code
+}
+
+// makeInput writes a hand-in's vector, as the faults have it, and completes its record. One of weight 0 needs none.
+func (t *trainee) makeInput(round round, handIn *history.Event, earlier int) *input {
+	flaw, vector := round.flaws[t.host], t.gradient(round.step, earlier, handIn.Microbatches)
+	if handIn.Seed, handIn.Poisoned = vector.Seed, t.peer.Weight > 0 && flaw != ""; handIn.Weight == 0 {
+		return nil
+	}
+	handIn.Gain, handIn.Spread = vector.Gain, vector.Spread
+	if handIn.Boastful = t.rig.inForce().Has(t.host, scenario.Boasts); handIn.Boastful {
+		handIn.Weight *= scenario.Boast
+	}
+	if flaw == scenario.AbsurdWeight {
+		handIn.Weight = 1e15
+	}
+	return t.input(round.step, vector, flawedValues[flaw])
+}
+
+// endStep takes the code of a step's last reply, and the inputs that were made for it.
+func (t *trainee) endStep(step uint64, code string, inputs ...*input) {
+	switch code {
+	case "":
+		t.workAhead(step + 2)
+	case trainer.CodeAborted, trainer.CodeStale:
+		t.dropWork(anyStep)
+	}
+	for _, in := range inputs {
+		if in != nil && (undecided(code) || t.contributes() && code == trainer.CodeStale) {
+			in.discard()
+		} else if in != nil {
+			t.rig.inputs.recycle(in)
+		}
+	}
 }
 
 // undecided reports whether a request that ended with code should be made again.
@@ -221,6 +231,8 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 		t.answered = request.Step
 	}
 	switch {
+	case op == trainer.OpContribute && err == nil: // which has no outcome
+		client.OnEvent(trainer.Reply{Event: trainer.EventAccepted, HandIn: reply.HandIn})
 	case reply.Result == "":
 		t.rig.tell(event)
 	case t.hasModel():

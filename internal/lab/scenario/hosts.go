@@ -31,6 +31,7 @@ type Peer struct {
 	Compute      float64
 	ReadyAfterS  float64
 	JoinsAtRound int
+	Trainer      Trainer
 }
 
 // ZeroThroughput reports whether the peer declares that it has none.
@@ -47,7 +48,7 @@ func (e Entry) Peer(i int) Peer {
 			AccessMs: e.AccessMs, Reachable: e.Reachable && e.NAT == "", NAT: e.NAT, SharedLink: e.SharedLink, Line: e.Line,
 		},
 		Entry: e.Name, Weight: e.Weight, DeclaredMbit: e.DeclaredMbit,
-		Compute: e.Compute, ReadyAfterS: e.ReadyAfterS, JoinsAtRound: e.JoinsAtRound,
+		Compute: e.Compute, ReadyAfterS: e.ReadyAfterS, JoinsAtRound: e.JoinsAtRound, Trainer: e.Trainer,
 	}
 }
 

@@ -65,6 +65,22 @@ type Entry struct {
 	ReadyAfterS  float64   `yaml:"ready_after_s"`
 	JoinsAtRound int       `yaml:"joins_at_round"`
 	Line         line.Line `yaml:"line,flow,omitempty"`
+	Trainer      Trainer   `yaml:"trainer,omitempty"`
+}
+
+// A Trainer is a kind of script in a pipeline. The usual one contributes whenever it is asked, and draws nothing at random.
+type Trainer string
+
+const (
+	// Once hands in once in each step, as the scripts of release 0.2.0 do.
+	Once Trainer = "once"
+	// Dropout makes another output each time that it computes a microbatch.
+	Dropout Trainer = "dropout"
+)
+
+// HasDropout reports whether any trainer is of that kind.
+func (s *Scenario) HasDropout() bool {
+	return slices.ContainsFunc(s.Entries, func(e Entry) bool { return e.Trainer == Dropout })
 }
 
 // NewEntry returns an entry with every optional key at its default.

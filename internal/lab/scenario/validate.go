@@ -149,6 +149,8 @@ func (v *validator) entries() {
 		v.notNegative(key+"ready_after_s", e.ReadyAfterS)
 		v.between(key+"joins_at_round", float64(e.JoinsAtRound), 1, float64(max(v.Work.Rounds, 1)))
 		v.line(key+"line.", e.Line)
+		v.require(e.Trainer == "" || e.Trainer == Once || e.Trainer == Dropout, key+"trainer", "%q is not %s or %s", e.Trainer, Once, Dropout)
+		v.require(e.Trainer == "" || v.Work.Microbatches > 0, key+"trainer", "needs work.microbatches above 0")
 	}
 }
 

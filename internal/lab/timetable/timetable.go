@@ -10,7 +10,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
-	"github.com/commonweal/swarmweave/trainer"
 )
 
 // settlingSteps are left out, as in the lab's scores.
@@ -36,6 +35,7 @@ type shift struct {
 	atS          [marks]float64
 	busyS        float64
 	microbatches int
+	goesOn       bool // its request does, after a contribution
 }
 
 type step struct {
@@ -90,17 +90,22 @@ func stepsIn(events []history.Event) (steps []step) {
 	for _, e := range events {
 		own := shifts[e.Step][e.Name]
 		switch {
+		case e.Kind == history.Worked && own != nil && own.goesOn:
+			own.busyS, own.goesOn = own.busyS+e.Passes.BusyS, e.Serial > 0
+			if e.Serial > 0 { // a repair
+				own.microbatches += e.Microbatches
+			}
 		case e.Kind == history.Worked && e.Passes.BeganS > 0 && e.Step > settlingSteps:
 			if shifts[e.Step] == nil {
 				shifts[e.Step] = map[string]*shift{}
 			}
-			shifts[e.Step][e.Name] = &shift{e.Name, [marks]float64{e.Passes.BeganS, e.Passes.LastForwardS, e.AtS}, e.Passes.BusyS, e.Microbatches}
+			shifts[e.Step][e.Name] = &shift{e.Name, [marks]float64{e.Passes.BeganS, e.Passes.LastForwardS, e.AtS}, e.Passes.BusyS, e.Microbatches, e.Serial > 0}
 		case own == nil || own.atS[Committed] > 0:
 		case e.Kind == history.HandIn:
 			own.atS[HandedIn] = cmp.Or(own.atS[HandedIn], e.AtS)
 		case e.Kind == history.Holding:
 			own.atS[Holds] = e.AtS
-		case e.Kind == history.Reply && e.Op == trainer.OpAverage && e.Code == "":
+		case e.Kind == history.Reply && own.atS[HandedIn] > 0 && e.Code == "":
 			own.atS[Holds], own.atS[Committed] = cmp.Or(own.atS[Holds], e.AtS), e.AtS
 		}
 	}
