@@ -31,6 +31,10 @@ type Receipt struct {
 	// Deposited says that an archive had the result on disk before the commit.
 	Deposited bool   `json:"deposited,omitempty"`
 	Aborted   string `json:"aborted,omitempty"`
+	// Cause, in a pipeline, is the kind of an abort, in a word or two.
+	Cause string `json:"cause,omitempty"`
+	// Repairs, in a pipeline, are the peers of the stage whose microbatches others had to take over.
+	Repairs []Repair `json:"repairs,omitempty"`
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
@@ -109,6 +113,14 @@ type Slice struct {
 	Owner string `json:"owner"` // an ID
 	From  uint64 `json:"from"`
 	To    uint64 `json:"to"`
+}
+
+// A Repair is a peer that lost its place in a step. Its Fault is absence, failure, undelivered, refusal or contradiction.
+type Repair struct {
+	ID           string `json:"id"`
+	Name         string `json:"name"`
+	Fault        string `json:"fault"`
+	Microbatches int    `json:"microbatches"`
 }
 
 // A Guest is no member. It has only reduced a slice.

@@ -61,8 +61,9 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
-	strains := slices.Concat(r.objections(), r.setbacks(), accusations, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
-	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks, r.editionsLoss(), archives)...)}
+	manySidelined, fewSidelined := r.sidelined(o)
+	strains := slices.Concat(r.objections(), r.setbacks(), accusations, manySidelined, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
+	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks, fewSidelined, r.editionsLoss(), archives)...)}
 	switch {
 	case len(stalls) > 0:
 		health.Verdict = Stalled
@@ -99,10 +100,10 @@ func stallsOf(o Overview) (stalls []string) {
 			stalls = append(stalls, fmt.Sprintf("Stage %d holds up step %d, as none of its trainers answers: check their scripts, or find more volunteers.", index, stage.Step))
 		case stage.Last != nil && (barrier.IsForAnotherStage(stage.Last.Aborted) || stage.Last.rollsBack):
 		case stage.Last != nil && stage.Last.Aborted != "":
-			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d: %s.", index, stage.Last.Step, stage.Last.Aborted))
+			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d%s: %s.", index, stage.Last.Step, stage.Last.kindOfAbort(), stage.Last.Aborted))
 		case stage.Last != nil && stage.Members == 0:
 			stalls = append(stalls, fmt.Sprintf("Stage %d has no peer that can work: the run needs more volunteers.", index))
-		case stage.Phase != "microbatches" && (!stage.decided || !isOpen) && stage.ElapsedS > 2*o.DeadlineS:
+		case !stage.isPiping && (!stage.decided || !isOpen) && stage.ElapsedS > 2*o.DeadlineS:
 			stalls = append(stalls, fmt.Sprintf("Stage %d has been at step %d for %s, over twice its deadline: see its timeline.", index, stage.Step, Duration(stage.ElapsedS)))
 		}
 	}
@@ -166,14 +167,16 @@ func (r *Record) strains(o Overview) (strains []string) {
 			counted(len(missing), "coordinator"), len(o.Coordinators), strings.Join(missing, ", ")))
 	}
 	strains = append(strains, r.divergences()...)
-	aborted := 0
+	aborted, causes := 0, []string(nil)
 	for _, round := range r.recent() {
 		if round.Aborted != "" && !round.rollsBack && round != r.latest[round.Stage] {
-			aborted++
+			if aborted++; round.Cause != "" && round.Stage == 0 {
+				causes = append(causes, fmt.Sprintf(" Step %d: %s.", round.Step, round.Cause))
+			}
 		}
 	}
 	if aborted > 0 {
-		strains = append(strains, fmt.Sprintf("%s aborted in the last %d steps.", counted(aborted, "round"), recentSteps))
+		strains = append(strains, fmt.Sprintf("%s aborted in the last %d steps.%s", counted(aborted, "round"), recentSteps, strings.Join(causes, "")))
 	}
 	if out, in := o.Peers[Out]+o.Peers[Silent]-int(r.glance.GetWithoutTrainers()), o.Peers[Member]; float64(out) > manyOut*float64(in+out) {
 		strains = append(strains, fmt.Sprintf("The open rounds go without %d of %s: the list of peers says why.", out, counted(in+out, "peer")))

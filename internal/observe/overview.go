@@ -73,7 +73,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 		InTouch:            !r.isBlind(now), Plan: r.glance.GetNewestPlan(), Peers: map[string]int{Member: 0, Out: 0, Resting: 0, Waiting: 0, Silent: 0}, Stages: []Stage{},
 		PeerBytesPerS: r.traffic.busiest(), Totals: r.totals, Rounds: slices.Clone(r.rounds), Notes: slices.Clone(r.notes),
 	}
-	o.Totals.Drops = maps.Clone(r.totals.Drops)
+	o.Totals.Drops, o.Totals.Causes, o.Totals.Faults = maps.Clone(r.totals.Drops), maps.Clone(r.totals.Causes), maps.Clone(r.totals.Faults)
 	for _, p := range r.peers {
 		if p.State != Departed {
 			o.Peers[p.State]++

@@ -139,6 +139,8 @@ func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
 		p.State, p.Remark = Resting, "steps are faster without its link"
 	case seat.Drop != nil:
 		p.State, p.Remark = Out, Printable(seat.Drop.Detail)
+	case isBenched(seat):
+		p.State, p.Remark = Out, "it gets no microbatches, as "+Printable(seat.Benched)
 	case !seat.Reachable:
 		p.Remark = "nothing can dial it, so it aggregates nothing"
 	case !seat.Measured:

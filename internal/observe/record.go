@@ -65,15 +65,24 @@ type Totals struct {
 	Repaired  int `json:"repaired"`
 	// Drops are by reason. A peer that stays out for one reason counts once.
 	Drops map[string]int `json:"drops"`
+	// In a pipeline: Causes counts the aborted steps, and Faults the peers whose microbatches others took over.
+	Causes map[string]int `json:"causes,omitempty"`
+	Faults map[string]int `json:"faults,omitempty"`
 }
 
 func (t *Totals) count(round *Round) {
+	for _, repair := range round.Repairs {
+		t.Faults[repair.Fault]++
+	}
+	if round.Cause != "" && round.Stage == 0 {
+		t.Causes[round.Cause]++
+	}
 	if round.Aborted != "" {
 		t.Aborted++
 		return
 	}
 	t.Committed++
-	if round.Attempts > 1 {
+	if round.Attempts > 1 || len(round.Repairs) > 0 {
 		t.Repaired++
 	}
 }
@@ -91,7 +100,7 @@ type Note struct {
 func New(settings *pb.Settings) *Record {
 	return &Record{
 		settings: settings, latest: make([]*Round, settings.Stages), timelines: map[turn]*Timeline{},
-		guards: make([]*pb.Guard, settings.Stages), peers: map[uint64]*Peer{}, totals: Totals{Drops: map[string]int{}},
+		guards: make([]*pb.Guard, settings.Stages), peers: map[uint64]*Peer{}, totals: Totals{Drops: map[string]int{}, Causes: map[string]int{}, Faults: map[string]int{}},
 		firstOpen: make([]uint64, settings.Stages),
 	}
 }

@@ -25,6 +25,9 @@ type Round struct {
 	Diverged []string `json:"diverged,omitempty"`
 	Aborted  string   `json:"aborted,omitempty"`
 	Pace     *Pace    `json:"pace,omitempty"`
+	// In a pipeline: the kind of its abort, and the peers whose microbatches others took over.
+	Cause   string   `json:"cause,omitempty"`
+	Repairs []Repair `json:"repairs,omitempty"`
 
 	samplesSoFar float64 // in the first stage, with its own
 	// Measures are only in a training run.
@@ -38,9 +41,17 @@ func newRound(receipt *pb.Receipt) *Round {
 	return &Round{
 		Stage: int(receipt.Stage), Step: receipt.Step, Plan: receipt.Plan, WaitS: inSeconds(receipt.ElapsedMs), Attempts: int(receipt.Attempt),
 		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: printableAbort(receipt.Aborted), Diverged: divergedIn(receipt),
-		rollsBack: receipt.Rollback() != nil,
-		Measures:  measuresIn(receipt), LostMicrobatches: int(receipt.LostMicrobatches),
+		rollsBack: receipt.Rollback() != nil, Cause: Printable(receipt.Cause), Repairs: repairsOf(receipt.Repairs),
+		Measures: measuresIn(receipt), LostMicrobatches: int(receipt.LostMicrobatches),
 	}
+}
+
+// kindOfAbort is empty, or can follow the word "aborted".
+func (r *Round) kindOfAbort() string {
+	if r.Cause == "" {
+		return ""
+	}
+	return " (" + r.Cause + ")"
 }
 
 func divergedIn(receipt *pb.Receipt) (names []string) {
@@ -88,8 +99,11 @@ func (r *Record) Decided(now time.Time, receipt *pb.Receipt) {
 	}
 	r.guards[at.stage] = receipt.Guard
 	r.learn(round, receipt)
+	for _, repair := range round.Repairs {
+		r.note(round, repair.Who, repair.Text)
+	}
 	if round.Aborted != "" {
-		r.note(round, Who{}, "The round aborted: "+round.Aborted)
+		r.note(round, Who{}, "The round aborted"+round.kindOfAbort()+": "+round.Aborted)
 	}
 	r.latest[at.stage], r.rounds = round, push(r.rounds, round, mostRounds)
 	r.credit(round, receipt)

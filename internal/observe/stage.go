@@ -10,7 +10,7 @@ import (
 // A Stage is one stage at its open step.
 type Stage struct {
 	Step uint64 `json:"step"`
-	// Phase is "empty", "idle", "measuring", "microbatches", "averaging" or "repairing".
+	// Phase is "empty", "idle", "measuring", "microbatches", "averaging", "repairing" or "committing".
 	Phase    string  `json:"phase"`
 	ElapsedS float64 `json:"elapsed_s"`
 	Progress float64 `json:"progress"` // from 0 to 1
@@ -22,9 +22,11 @@ type Stage struct {
 	NeedsS    []float64  `json:"needs_s,omitempty"`
 	Last      *Round     `json:"last,omitempty"`
 	Precision *Precision `json:"precision,omitempty"`
+	// Repairs are those of a pipeline's open steps.
+	Repairs []Repair `json:"repairs,omitempty"`
 
-	decided, holdsUp bool
-	awaits           string
+	decided, holdsUp, isPiping bool
+	awaits                     string
 }
 
 func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
@@ -32,7 +34,7 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 	stage := Stage{
 		Step: glance.Step, Phase: "idle", Seats: len(slices.DeleteFunc(slices.Clone(glance.Seats), (*pb.Glance_Seat).GetGuest)), Members: len(links.seats), Owners: len(sharesOf(glance.Slices)),
 		Slowest: links.slowest(), NeedsS: links.needsS(), Last: r.latest[index], Precision: r.precision(glance.Precision, links),
-		decided: glance.Decided, holdsUp: glance.HoldsUp, awaits: glance.Awaits,
+		decided: glance.Decided, holdsUp: glance.HoldsUp, awaits: glance.Awaits, Repairs: repairsOf(glance.Repairs),
 	}
 	switch {
 	case glance.ElapsedMs != nil:
@@ -41,12 +43,19 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 			stage.Phase = "repairing"
 		}
 	case glance.PipingMs != nil:
+		stage.isPiping = true
 		done := float64(r.glance.MicrobatchesDone) / max(1, float64(controls.Pipeline(r.settings, r.lastPlan).GetMicrobatches()))
 		stage.Phase, stage.ElapsedS, stage.Progress = "microbatches", inSeconds(*glance.PipingMs), rounded(min(1, done))
 	case glance.Rehearsing:
 		stage.Phase = "measuring"
 	case len(glance.Seats) == 0:
 		stage.Phase = "empty"
+	}
+	switch isUnderWay := glance.ElapsedMs != nil || glance.PipingMs != nil; {
+	case isUnderWay && glance.Decided:
+		stage.Phase = "committing"
+	case isUnderWay && len(stage.Repairs) > 0:
+		stage.Phase = "repairing"
 	}
 	return stage
 }

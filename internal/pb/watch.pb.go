@@ -337,8 +337,10 @@ type Glance_Seat struct {
 	VectorBytes uint64 `protobuf:"varint,32,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
 	// What its stage needs, if it gets no microbatches for want of that.
 	NeededMemoryBytes uint64 `protobuf:"varint,33,opt,name=needed_memory_bytes,json=neededMemoryBytes,proto3" json:"needed_memory_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Why it gets no microbatches though the plan has work for it, in words that can follow "as". Usually empty.
+	Benched       string `protobuf:"bytes,34,opt,name=benched,proto3" json:"benched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Glance_Seat) Reset() {
@@ -530,6 +532,13 @@ func (x *Glance_Seat) GetNeededMemoryBytes() uint64 {
 		return x.NeededMemoryBytes
 	}
 	return 0
+}
+
+func (x *Glance_Seat) GetBenched() string {
+	if x != nil {
+		return x.Benched
+	}
+	return ""
 }
 
 type Glance_Precision struct {
@@ -742,7 +751,9 @@ type Glance_Stage struct {
 	// Its hand-ins have come before the end of its microbatches, so the round's clock does not run yet.
 	Early bool `protobuf:"varint,43,opt,name=early,proto3" json:"early,omitempty"`
 	// Why its round may not begin, and what ends that. Usually empty.
-	Awaits        string `protobuf:"bytes,310,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	Awaits string `protobuf:"bytes,310,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// In a pipeline: its seats that have been fenced in the open steps.
+	Repairs       []*Repair `protobuf:"bytes,44,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,13 +893,20 @@ func (x *Glance_Stage) GetAwaits() string {
 	return ""
 }
 
+func (x *Glance_Stage) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
 var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
+	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x18swarmweave/v1/step.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xfa\x11\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc5\x12\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -912,7 +930,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xe6\x05\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\x80\x06\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -941,7 +959,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x04bits\x18\x1e \x01(\x02R\x04bits\x12\x14\n" +
 	"\x05noise\x18\x1f \x01(\x02R\x05noise\x12!\n" +
 	"\fvector_bytes\x18  \x01(\x04R\vvectorBytes\x12.\n" +
-	"\x13needed_memory_bytes\x18! \x01(\x04R\x11neededMemoryBytesB\x0f\n" +
+	"\x13needed_memory_bytes\x18! \x01(\x04R\x11neededMemoryBytes\x12\x18\n" +
+	"\abenched\x18\" \x01(\tR\abenchedB\x0f\n" +
 	"\r_handed_in_ms\x1a\x8b\x01\n" +
 	"\tPrecision\x12\x1f\n" +
 	"\vresult_bits\x18\x01 \x01(\rR\n" +
@@ -956,7 +975,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"carriesAll\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
-	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x9c\x04\n" +
+	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\xcd\x04\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -976,7 +995,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\adecided\x18) \x01(\bR\adecided\x12\x19\n" +
 	"\bholds_up\x18* \x01(\bR\aholdsUp\x12\x14\n" +
 	"\x05early\x18+ \x01(\bR\x05early\x12\x17\n" +
-	"\x06awaits\x18\xb6\x02 \x01(\tR\x06awaitsB\r\n" +
+	"\x06awaits\x18\xb6\x02 \x01(\tR\x06awaits\x12/\n" +
+	"\arepairs\x18, \x03(\v2\x15.swarmweave.v1.RepairR\arepairsB\r\n" +
 	"\v_elapsed_msB\f\n" +
 	"\n" +
 	"_piping_ms2B\n" +
@@ -1008,6 +1028,7 @@ var file_swarmweave_v1_watch_proto_goTypes = []any{
 	(*ArchiveGlance)(nil),    // 8: swarmweave.v1.ArchiveGlance
 	(*Drop)(nil),             // 9: swarmweave.v1.Drop
 	(*Slice)(nil),            // 10: swarmweave.v1.Slice
+	(*Repair)(nil),           // 11: swarmweave.v1.Repair
 }
 var file_swarmweave_v1_watch_proto_depIdxs = []int32{
 	7,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
@@ -1024,13 +1045,14 @@ var file_swarmweave_v1_watch_proto_depIdxs = []int32{
 	10, // 11: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
 	6,  // 12: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
 	4,  // 13: swarmweave.v1.Glance.Stage.precision:type_name -> swarmweave.v1.Glance.Precision
-	0,  // 14: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
-	1,  // 15: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 14: swarmweave.v1.Glance.Stage.repairs:type_name -> swarmweave.v1.Repair
+	0,  // 15: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
+	1,  // 16: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_watch_proto_init() }
@@ -1040,6 +1062,7 @@ func file_swarmweave_v1_watch_proto_init() {
 	}
 	file_swarmweave_v1_archive_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
+	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_watch_proto_msgTypes[3].OneofWrappers = []any{}
 	file_swarmweave_v1_watch_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

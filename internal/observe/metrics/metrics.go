@@ -78,7 +78,13 @@ func OfRun(look func() observe.Overview) http.Handler {
 		}
 		s.counter("rounds_total", "Rounds by outcome.", o.Totals.Committed, "outcome", "committed")
 		s.counter("rounds_total", "Rounds by outcome.", o.Totals.Aborted, "outcome", "aborted")
-		s.counter("repaired_rounds_total", "Rounds that committed after more than one attempt.", o.Totals.Repaired)
+		s.counter("repaired_rounds_total", "Rounds that committed after more than one attempt, or a repair of microbatches.", o.Totals.Repaired)
+		for cause, count := range o.Totals.Causes {
+			s.counter("aborted_steps_total", "A pipeline's aborted steps, by cause.", count, "cause", cause)
+		}
+		for fault, count := range o.Totals.Faults {
+			s.counter("repairs_total", "The times that others took a peer's microbatches over, by its fault.", count, "fault", fault)
+		}
 		for reason, count := range o.Totals.Drops {
 			s.counter("drops_total", "Drops by reason. A peer that stays out counts once.", count, "reason", reason)
 		}

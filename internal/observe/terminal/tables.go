@@ -81,7 +81,7 @@ func stages(to io.Writer, all []observe.Stage) error {
 			now = fmt.Sprintf("%s %.0f%%", now, 100*stage.Progress)
 		}
 		if last := stage.Last; last != nil && last.Aborted != "" {
-			wait = "aborted"
+			wait = strings.TrimSuffix("aborted: "+last.Cause, ": ")
 		} else if last != nil && last.LostMicrobatches > 0 {
 			wait = fmt.Sprintf("%s, lost %d of its microbatches", observe.Duration(last.WaitS), last.LostMicrobatches)
 		} else if last != nil {
@@ -153,8 +153,13 @@ func Receipts(to io.Writer, receipts []trainer.Receipt) error {
 	t := newTable(to, "STEP", "STAGE", "PLAN", "WAIT", "ATTEMPTS", "MEMBERS", "DIGEST", "REMARK")
 	for _, r := range receipts {
 		var remarks []string
-		if r.Aborted != "" {
+		if r.Cause != "" {
+			remarks = append(remarks, fmt.Sprintf("aborted (%s): %s", r.Cause, r.Aborted))
+		} else if r.Aborted != "" {
 			remarks = append(remarks, "aborted: "+r.Aborted)
+		}
+		for _, repair := range r.Repairs[:min(len(r.Repairs), mostNamed)] {
+			remarks = append(remarks, fmt.Sprintf("repairs %d microbatches of %s (%s)", repair.Microbatches, cmp.Or(repair.Name, repair.ID), repair.Fault))
 		}
 		for _, s := range r.Suspended {
 			remarks = append(remarks, fmt.Sprintf("suspends %s (%s)", cmp.Or(s.Name, s.ID), s.Reason))
@@ -165,7 +170,7 @@ func Receipts(to io.Writer, receipts []trainer.Receipt) error {
 		for _, drop := range r.Dropped[:min(len(r.Dropped), mostNamed)] {
 			remarks = append(remarks, fmt.Sprintf("without %s (%s)", cmp.Or(drop.Name, drop.ID), drop.Reason))
 		}
-		if more := len(r.Dropped) - mostNamed; more > 0 {
+		if more := max(0, len(r.Dropped)-mostNamed) + max(0, len(r.Repairs)-mostNamed); more > 0 {
 			remarks = append(remarks, fmt.Sprintf("and %d more", more))
 		}
 		digest := cmp.Or(r.Digest[:min(len(r.Digest), digestDigits)], "-")

@@ -25,7 +25,12 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Edition: r.Edition.GetNumber(),
 		Microbatches: int(r.Microbatches), MicrobatchesBefore: r.MicrobatchesBefore, Inherited: r.InheritedStep == nil, FactorAnnounced: r.FactorAnnounced,
 		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil, LostMicrobatches: int(r.LostMicrobatches),
-		Deposited: r.Deposited,
+		Deposited: r.Deposited, Cause: r.Cause,
+	}
+	for _, repair := range r.Repairs {
+		receipt.Repairs = append(receipt.Repairs, trainer.Repair{
+			ID: identity.FormatID(repair.Id), Name: repair.Name, Fault: Fault(repair.Fault), Microbatches: int(repair.Cells),
+		})
 	}
 	for _, g := range r.Guests {
 		receipt.Guests = append(receipt.Guests, trainer.Guest{ID: identity.FormatID(g.Id), Name: g.Name})
@@ -54,6 +59,11 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 // Offence is the word for what is held against a peer.
 func Offence(offence pb.Offence) string {
 	return strings.ToLower(strings.TrimPrefix(offence.String(), "OFFENCE_"))
+}
+
+// Fault is the word for why others have taken a peer's microbatches over.
+func Fault(fault pb.Fault) string {
+	return strings.ToLower(strings.TrimPrefix(fault.String(), "FAULT_"))
 }
 
 // Reason is the word for why a peer was dropped.

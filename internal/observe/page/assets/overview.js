@@ -68,7 +68,8 @@ function stageCards(run) {
         h("span", {title: `${stage.owners} of them own slices`}, `${stage.members}/${stage.seats} peers`)),
       h(`div.progress.${stage.phase}`, h("i", {style: `width:${percent(stage.progress)}`})),
       h("div.note", stage.phase, busy && ` ${duration(stage.elapsed_s)}`),
-      h("div.wait", !last ? "–" : last.aborted ? h("b.bad", "aborted") : [h("b", duration(last.wait_s)), h("span", timesFloor(last))]),
+      stage.repairs?.map(repair => h("div.note", {title: repair.text}, "in place of ", peerLink(repair))),
+      h("div.wait", !last ? "–" : last.aborted ? [h("b.bad", "aborted"), last.cause && h("span", last.cause)] : [h("b", duration(last.wait_s)), h("span", timesFloor(last))]),
       last?.piping_s && h("div.note", `after ${duration(last.piping_s)} of microbatches`),
       h("svg.needs", {viewBox: `0 0 ${Math.max(needs.length, 16)} 1`, preserveAspectRatio: "none"},
         needsPath("path", needs, longest, () => true),
@@ -97,7 +98,7 @@ function roundsCard(run, chosen) {
 
 function roundBar(round, top, chosen) {
   if (!round) return h("a.bar");
-  const kind = round.aborted ? "aborted" : !round.floor_s ? "unseen" : round.attempts > 1 ? "repaired" : "over";
+  const kind = round.aborted ? "aborted" : !round.floor_s ? "unseen" : round.attempts > 1 || round.repairs ? "repaired" : "over";
   const title = `Stage ${round.stage}, step ${round.step}: ${duration(round.wait_s)}, ${timesFloor(round)}\n${round.aborted ?? round.pace?.text ?? ""}`;
   return h(`a.bar.${roundPath(round) === chosen ? "chosen" : ""}`, {href: roundPath(round), title},
     h(`i.${kind}`, {style: `height:${percent(Math.max(round.wait_s / top, 0.02))}`}),

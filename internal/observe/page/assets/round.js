@@ -21,11 +21,12 @@ function roundView(run, round, stage, step) {
 
 function outcome(round) {
   if (round.open) return h("p.headline", round.wait_s ? `Under way for ${duration(round.wait_s)}, at attempt ${round.attempts}.` : "Waiting for the first hand-in.");
-  if (round.aborted) return h("p.headline.bad", `Aborted after ${duration(round.wait_s)}: ${round.aborted}.`);
+  if (round.aborted) return h("p.headline.bad", `Aborted after ${duration(round.wait_s)}${round.cause ? ` (${round.cause})` : ""}: ${round.aborted}.`);
   return [
     h("p.headline", `Committed in ${duration(round.wait_s)}, ${timesFloor(round)}. `, round.pace && ["It waited for ", paceText(round.pace), "."]),
     h("p", round.pace?.advice, ` ${counted(round.members, "member")} and ${round.dropped} left out, in ${counted(round.attempts, "attempt")} under plan ${round.plan}.`,
       round.piping_s && ` Before it, the microbatches took ${duration(round.piping_s)}.`),
+    round.repairs?.map(repair => h("p", peerLink(repair), ` ${repair.text}.`)),
   ];
 }
 
