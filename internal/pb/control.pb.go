@@ -479,8 +479,10 @@ type Seat struct {
 	Attends bool  `protobuf:"varint,10,opt,name=attends,proto3" json:"attends,omitempty"`
 	Hold    *Hold `protobuf:"bytes,640,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For the next leader, as the peer may not say them again: its hand-in's loss, and its Progress.part_error.
-	Loss          *float32 `protobuf:"fixed32,310,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
-	PartError     *float64 `protobuf:"fixed64,311,opt,name=part_error,json=partError,proto3,oneof" json:"part_error,omitempty"`
+	Loss      *float32 `protobuf:"fixed32,310,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	PartError *float64 `protobuf:"fixed64,311,opt,name=part_error,json=partError,proto3,oneof" json:"part_error,omitempty"`
+	// In a pipeline: those that are folded into the hand-in.
+	Contributions []*Contribution `protobuf:"bytes,11,rep,name=contributions,proto3" json:"contributions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (x *Seat) GetPartError() float64 {
 	return 0
 }
 
+func (x *Seat) GetContributions() []*Contribution {
+	if x != nil {
+		return x.Contributions
+	}
+	return nil
+}
+
 // A Hold says that a key may begin no round. Its peer takes no hand-in for this step until it is lifted, nor for the next.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -696,6 +705,8 @@ type Schedule struct {
 	Mirrors []*Slice `protobuf:"bytes,10,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// The step begins with microbatches.
 	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	// Some are in no hand-in yet, so owners make no means.
+	AwaitsMore bool `protobuf:"varint,31,opt,name=awaits_more,json=awaitsMore,proto3" json:"awaits_more,omitempty"`
 	// That of the plan's controls.
 	RunState           Controls_State `protobuf:"varint,100,opt,name=run_state,json=runState,proto3,enum=swarmweave.v1.Controls_State" json:"run_state,omitempty"`
 	LearningRateFactor float64        `protobuf:"fixed64,855,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
@@ -831,6 +842,13 @@ func (x *Schedule) GetMirrors() []*Slice {
 func (x *Schedule) GetPipelined() bool {
 	if x != nil {
 		return x.Pipelined
+	}
+	return false
+}
+
+func (x *Schedule) GetAwaitsMore() bool {
+	if x != nil {
+		return x.AwaitsMore
 	}
 	return false
 }
@@ -2156,7 +2174,10 @@ type HandIn struct {
 	// The trainer's, if it gave one. It is only shown.
 	Loss *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
 	// The Euclidean norm of the trainer's vector.
-	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
+	Norm float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
+	// In a pipeline: the entry that opened the step, and the contributions that are folded into this hand-in, in their order.
+	Entry         uint64          `protobuf:"varint,5,opt,name=entry,proto3" json:"entry,omitempty"`
+	Contributions []*Contribution `protobuf:"bytes,6,rep,name=contributions,proto3" json:"contributions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2245,6 +2266,20 @@ func (x *HandIn) GetNorm() float32 {
 		return x.Norm
 	}
 	return 0
+}
+
+func (x *HandIn) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
+func (x *HandIn) GetContributions() []*Contribution {
+	if x != nil {
+		return x.Contributions
+	}
+	return nil
 }
 
 // A Miss is a hand-in that nobody waited for, so that its step may be decided before the conductor hears of it.
@@ -3382,7 +3417,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\bR\x06person\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xaf\x03\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xf2\x03\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3399,7 +3434,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04hold\x18\x80\x05 \x01(\v2\x13.swarmweave.v1.HoldR\x04hold\x12\x18\n" +
 	"\x04loss\x18\xb6\x02 \x01(\x02H\x00R\x04loss\x88\x01\x01\x12#\n" +
 	"\n" +
-	"part_error\x18\xb7\x02 \x01(\x01H\x01R\tpartError\x88\x01\x01B\a\n" +
+	"part_error\x18\xb7\x02 \x01(\x01H\x01R\tpartError\x88\x01\x01\x12A\n" +
+	"\rcontributions\x18\v \x03(\v2\x1b.swarmweave.v1.ContributionR\rcontributionsB\a\n" +
 	"\x05_lossB\r\n" +
 	"\v_part_errorJ\x06\b\xd2\x01\x10\xd3\x01\"^\n" +
 	"\x04Hold\x12\x1d\n" +
@@ -3407,7 +3443,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xaf\t\n" +
+	"patienceMs\"\xd0\t\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3422,7 +3458,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12.\n" +
 	"\amirrors\x18\n" +
 	" \x03(\v2\x14.swarmweave.v1.SliceR\amirrors\x12\x1c\n" +
-	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12:\n" +
+	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x1f\n" +
+	"\vawaits_more\x18\x1f \x01(\bR\n" +
+	"awaitsMore\x12:\n" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x121\n" +
 	"\x14learning_rate_factor\x18\xd7\x06 \x01(\x01R\x12learningRateFactor\x121\n" +
 	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12\x1b\n" +
@@ -3629,7 +3667,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06Uplink\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x02R\x06budget\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xdf\x01\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xb8\x02\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
@@ -3638,7 +3676,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06trains\x18\xd2\x01 \x01(\bR\x06trains\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01\x12\x12\n" +
-	"\x04norm\x18P \x01(\x02R\x04normB\a\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\x12\x14\n" +
+	"\x05entry\x18\x05 \x01(\x04R\x05entry\x12A\n" +
+	"\rcontributions\x18\x06 \x03(\v2\x1b.swarmweave.v1.ContributionR\rcontributionsB\a\n" +
 	"\x05_loss\"Q\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
@@ -3754,35 +3794,36 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Testimony)(nil),           // 34: swarmweave.v1.Testimony
 	(*Drop)(nil),                // 35: swarmweave.v1.Drop
 	(*Range)(nil),               // 36: swarmweave.v1.Range
-	(*Slice)(nil),               // 37: swarmweave.v1.Slice
-	(Controls_State)(0),         // 38: swarmweave.v1.Controls.State
-	(*Edition)(nil),             // 39: swarmweave.v1.Edition
-	(*Bounds)(nil),              // 40: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 41: swarmweave.v1.Receipt
-	(*Course)(nil),              // 42: swarmweave.v1.Course
-	(*WorkOrder)(nil),           // 43: swarmweave.v1.WorkOrder
-	(*Source_Holder)(nil),       // 44: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 45: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 46: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 47: swarmweave.v1.Position
-	(*Controls)(nil),            // 48: swarmweave.v1.Controls
-	(*Measures)(nil),            // 49: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 50: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 51: swarmweave.v1.Shift
-	(*WorkReport)(nil),          // 52: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 53: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 54: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 55: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 56: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 57: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 58: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 59: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 60: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 61: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 62: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 63: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 64: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 65: swarmweave.v1.Volunteer
+	(*Contribution)(nil),        // 37: swarmweave.v1.Contribution
+	(*Slice)(nil),               // 38: swarmweave.v1.Slice
+	(Controls_State)(0),         // 39: swarmweave.v1.Controls.State
+	(*Edition)(nil),             // 40: swarmweave.v1.Edition
+	(*Bounds)(nil),              // 41: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 42: swarmweave.v1.Receipt
+	(*Course)(nil),              // 43: swarmweave.v1.Course
+	(*WorkOrder)(nil),           // 44: swarmweave.v1.WorkOrder
+	(*Source_Holder)(nil),       // 45: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 46: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 47: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 48: swarmweave.v1.Position
+	(*Controls)(nil),            // 49: swarmweave.v1.Controls
+	(*Measures)(nil),            // 50: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 51: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 52: swarmweave.v1.Shift
+	(*WorkReport)(nil),          // 53: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 54: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 55: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 56: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 57: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 58: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 59: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 60: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 61: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 62: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 63: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 64: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 65: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 66: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3790,88 +3831,90 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	35, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
 	36, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
 	8,  // 4: swarmweave.v1.Seat.hold:type_name -> swarmweave.v1.Hold
-	7,  // 5: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	37, // 6: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	37, // 7: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	38, // 8: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	39, // 9: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
-	40, // 10: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	23, // 11: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	26, // 12: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	27, // 13: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	10, // 14: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	28, // 15: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	9,  // 16: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	11, // 17: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	41, // 18: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	9,  // 19: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	42, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	42, // 21: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
-	43, // 22: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
-	11, // 23: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	12, // 24: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	44, // 25: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	44, // 26: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	45, // 27: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	46, // 28: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	47, // 29: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	14, // 30: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	48, // 31: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	13, // 32: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	34, // 33: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	34, // 34: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
-	10, // 35: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	9,  // 36: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 37: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 38: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	49, // 39: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	30, // 40: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	31, // 41: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	50, // 42: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	16, // 43: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	20, // 44: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 45: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 46: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 47: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	51, // 48: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	51, // 49: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	52, // 50: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	19, // 51: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	53, // 52: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	54, // 53: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 54: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 55: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 56: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 57: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 58: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 59: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 60: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 61: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	55, // 62: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	56, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	57, // 64: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	58, // 65: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 66: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 67: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	59, // 68: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 69: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 70: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 71: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 72: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	60, // 73: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	61, // 74: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	62, // 75: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	63, // 76: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 77: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	41, // 78: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	64, // 79: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	65, // 80: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 81: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	71, // [71:82] is the sub-list for method output_type
-	60, // [60:71] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	37, // 5: swarmweave.v1.Seat.contributions:type_name -> swarmweave.v1.Contribution
+	7,  // 6: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	38, // 7: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	38, // 8: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	39, // 9: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	40, // 10: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
+	41, // 11: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	23, // 12: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	26, // 13: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	27, // 14: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	10, // 15: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	28, // 16: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	9,  // 17: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	11, // 18: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	42, // 19: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	9,  // 20: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	43, // 21: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	43, // 22: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
+	44, // 23: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
+	11, // 24: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	12, // 25: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	45, // 26: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	45, // 27: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	46, // 28: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	47, // 29: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	48, // 30: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	14, // 31: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	49, // 32: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	13, // 33: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	34, // 34: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	34, // 35: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
+	10, // 36: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	9,  // 37: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 38: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	18, // 39: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	50, // 40: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	30, // 41: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	31, // 42: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	51, // 43: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	37, // 44: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
+	16, // 45: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	20, // 46: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 47: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 48: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 49: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	52, // 50: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	52, // 51: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	53, // 52: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	19, // 53: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	54, // 54: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	55, // 55: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 56: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 57: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 58: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 59: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 60: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 61: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 62: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 63: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	56, // 64: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	57, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	58, // 66: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	59, // 67: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 68: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 69: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	60, // 70: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 71: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 72: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 73: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 74: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	61, // 75: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	62, // 76: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	63, // 77: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	64, // 78: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 79: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	42, // 80: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	65, // 81: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	66, // 82: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 83: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	73, // [73:84] is the sub-list for method output_type
+	62, // [62:73] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -2461,7 +2461,9 @@ type Receipt_Member struct {
 	// With a target: how its contribution was coded.
 	Coding []*Range `protobuf:"bytes,8,rep,name=coding,proto3" json:"coding,omitempty"`
 	// Its trainer's word, if the conductor heard any.
-	Loss          *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	Loss *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	// In a pipeline: those that are folded into the hand-in, in their order. Earlier releases name none.
+	Contributions []*Contribution `protobuf:"bytes,9,rep,name=contributions,proto3" json:"contributions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2578,6 +2580,13 @@ func (x *Receipt_Member) GetLoss() float32 {
 		return *x.Loss
 	}
 	return 0
+}
+
+func (x *Receipt_Member) GetContributions() []*Contribution {
+	if x != nil {
+		return x.Contributions
+	}
+	return nil
 }
 
 type Receipt_Totals struct {
@@ -2989,7 +2998,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12-\n" +
-	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xee\x11\n" +
+	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xb1\x12\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3039,7 +3048,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05guard\x18\xd2\x01 \x01(\v2\x14.swarmweave.v1.GuardR\x05guard\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
-	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xed\x02\n" +
+	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xb0\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3052,7 +3061,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x17\n" +
 	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12,\n" +
 	"\x06coding\x18\b \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x17\n" +
-	"\x04loss\x18d \x01(\x02H\x01R\x04loss\x88\x01\x01B\f\n" +
+	"\x04loss\x18d \x01(\x02H\x01R\x04loss\x88\x01\x01\x12A\n" +
+	"\rcontributions\x18\t \x03(\v2\x1b.swarmweave.v1.ContributionR\rcontributionsB\f\n" +
 	"\n" +
 	"_agreementB\a\n" +
 	"\x05_loss\x1a\\\n" +
@@ -3187,6 +3197,7 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Sketch)(nil),         // 40: swarmweave.v1.Sketch
 	(*Guard)(nil),          // 41: swarmweave.v1.Guard
 	(*Mark)(nil),           // 42: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 43: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	30, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -3240,11 +3251,12 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	20, // 48: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
 	23, // 49: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
 	4,  // 50: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	43, // 51: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -80,6 +80,16 @@ func (s *Step) Members(stage int) (members []Contribution, areAll bool) {
 	return members, areAll
 }
 
+// Voids reports whether a stage can never count a contribution: it is not that of one of its seats, or a fence has not spared it.
+// One that Members lacks may otherwise only be unheard.
+func (s *Step) Voids(stage int, id ID) bool {
+	seat := s.seat(id.Seat)
+	if seat == nil || seat.Worker != id.Worker || seat.stage != stage {
+		return true
+	}
+	return seat.isFenced() && !slices.ContainsFunc(seat.contributions, func(c Contribution) bool { return c.ID == id })
+}
+
 func (s *Step) isCovered() bool {
 	lacks := func(seat *seat) bool { return !isWithin(seat.owes, seat.contributed) }
 	return !slices.ContainsFunc(s.seats, lacks) && !slices.ContainsFunc(s.stages, func(row stage) bool { return !isEmpty(row.unowed) })

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,9 @@ import (
 type Input struct {
 	allreduce.Contribution
 	source
-	alias uint64 // its name while it was being inspected
-	norm  float32
+	alias  uint64 // its name while it was being inspected
+	norm   float32
+	makeup makeup
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
 	Loss   *float32 // likewise
@@ -31,24 +33,38 @@ type Inspector struct {
 	layout    vector.Layout
 	quantizes bool
 	bounds    *pb.Bounds
+
+	made    []Input // the last for each step
+	earlier Input   // that into which this one is folded
+	makeup  makeup
 }
 
 // Inspector returns the one for the member's stage. It must have a schedule.
 func (m *Member) Inspector() Inspector {
-	return Inspector{m.step.Layout.Plain(), m.step.isQuantized(), m.step.Bounds}
+	i := Inspector{layout: m.step.Layout.Plain(), quantizes: m.step.isQuantized(), bounds: m.step.Bounds}
+	for _, h := range m.handIns {
+		i.made = append(i.made, h.Input)
+	}
+	return i
 }
 
 // Open returns an input that may be previewed, and that Finish inspects. Its name cannot be the hash of data that is
 // yet to be read, so the caller gives an alias that no other hand-in has. With weight 0 it needs no data, and is finished.
 func (i Inspector) Open(data io.ReaderAt, sizeBytes int64, weight float64, alias uint64) (Input, error) {
-	if err := allreduce.CheckWeight(i.bounds, weight); err != nil {
+	total := i.earlier.Weight + weight
+	if err := cmp.Or(allreduce.CheckWeight(i.bounds, weight), allreduce.CheckWeight(i.bounds, total)); err != nil {
 		return Input{}, err
 	}
 	if weight == 0 {
-		return Input{Contribution: allreduce.Contribution{HandIn: allreduce.NoData}}, nil
+		same := i.earlier
+		same.HandIn, same.makeup = cmp.Or(same.HandIn, allreduce.NoData), i.makeup
+		return same, nil
+	}
+	if i.earlier.Weight > 0 {
+		data = fold{i.earlier, data, weight}
 	}
 	from := source{layout: i.layout, reader: data, seals: make(seals, i.layout.Chunks())}
-	return Input{Contribution: allreduce.Contribution{HandIn: alias, Weight: weight}, source: from, alias: alias}, i.checkSize(sizeBytes)
+	return Input{Contribution: allreduce.Contribution{HandIn: alias, Weight: total}, source: from, alias: alias, makeup: i.makeup}, i.checkSize(sizeBytes)
 }
 
 // Finish checks an input that is open. With a target its alias stays its name, and otherwise its hash takes over.
@@ -112,6 +128,7 @@ type handIn struct {
 	Input
 	at      time.Time
 	refused string
+	before  *handIn // in a pipeline, the one that it is to replace
 }
 
 var (
@@ -122,11 +139,16 @@ var (
 // MeetTrainer notes that a trainer uses this peer, so that the stage may expect hand-ins from it.
 func (m *Member) MeetTrainer() { m.hasTrainer = true }
 
-// HandIn gives the member its contribution to a step, and reports whether it was taken. The first one stands.
-// The member reads the input until the step is decided or the schedule has moved past it.
+// HandIn gives the member its contribution to a step, and reports whether it was taken. The first one stands,
+// unless a further Share follows. The member reads the input until the step is decided or the schedule has moved past it.
 func (m *Member) HandIn(now time.Time, step uint64, input Input) bool {
-	if h := m.handIns[step]; h != nil && h.Known() {
-		return false
+	h := &handIn{Input: input, at: now}
+	if last := m.handIns[step]; last != nil && last.Known() {
+		if !h.follows(last) {
+			return false
+		}
+		h.before = last
+		h.foldLoss(last)
 	}
 	if s := m.step; m.IsPast(step) || (s != nil && s.Step == step && !s.IsMember(s.me)) {
 		m.missedStep, m.missedAt, m.missedWeight = step, now, input.Weight
@@ -134,7 +156,7 @@ func (m *Member) HandIn(now time.Time, step uint64, input Input) bool {
 	if m.IsPast(step) {
 		return false
 	}
-	m.handIns[step] = &handIn{Input: input, at: now}
+	m.handIns[step] = h
 	if s := m.open(); s != nil && s.Step == step {
 		s.contribute()
 	}
@@ -153,7 +175,7 @@ func (m *Member) HasRefused(step uint64) bool {
 	return m.handIns[step] != nil && !m.handIns[step].Known()
 }
 
-// HandedIn returns the hand-in that stands for an undecided step, or 0.
+// HandedIn returns the last hand-in that was taken for an undecided step, or 0.
 func (m *Member) HandedIn(step uint64) uint64 {
 	if h := m.handIns[step]; h != nil {
 		return h.HandIn

@@ -241,7 +241,10 @@ func (m *Member) Report(now time.Time, report *pb.Report) {
 	}
 	report.Epoch, report.Serial, report.Plan, report.Stage, report.Step = s.Epoch, s.Serial, s.Plan, s.Stage, s.Step
 	if h := m.handIns[s.Step]; h != nil {
-		report.HandIn = &pb.HandIn{Id: h.HandIn, Weight: h.Weight, Norm: h.norm, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused, Sketch: h.Sketch, Loss: h.Loss, Trains: h.Trains}
+		report.HandIn = &pb.HandIn{
+			Id: h.HandIn, Weight: h.Weight, Norm: h.norm, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused, Sketch: h.Sketch, Loss: h.Loss, Trains: h.Trains,
+			Entry: h.makeup.entry, Contributions: h.makeup.contributions,
+		}
 	}
 	if m.missedStep != 0 && m.missedStep+recentSteps >= s.Step {
 		report.Miss = &pb.Miss{Step: m.missedStep, AgeMs: uint32(now.Sub(m.missedAt).Milliseconds()), Weightless: m.missedWeight == 0}

@@ -105,11 +105,17 @@ func (m *mirroring) unqueueCopies() {
 	}
 }
 
-// forgetCopies has a seat's parts copied anew, as the mirrors throw away those of a hand-in that does not count.
-func (s *step) forgetCopies(seat int) {
+// forgetSent has a seat's parts sent anew, as owners and mirrors throw away those of a hand-in that does not count.
+func (s *step) forgetSent(seat int) {
+	if seat == s.me {
+		s.ownErrors = nil
+	}
 	for _, stream := range s.streams {
-		if stream != nil {
-			delete(stream.copied, seat)
+		if stream == nil {
+			continue
+		}
+		if delete(stream.copied, seat); seat == s.me {
+			stream.parts, stream.previewed, stream.abstained = nil, nil, false
 		}
 	}
 }

@@ -28,14 +28,14 @@ func (s *step) work() bool {
 	return false
 }
 
-// isReady reports whether every member's part of a chunk is here.
+// isReady reports whether every member's part of a chunk is here, and no more are to come.
 func (s *step) isReady(group, chunk int) bool {
 	for _, seat := range s.Members[group] {
 		if !s.parts[seat].has(chunk) && (seat != s.me || s.input == nil) {
 			return false
 		}
 	}
-	return true
+	return !s.AwaitsMore
 }
 
 // reduce makes one chunk of a group's mean.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -110,5 +111,5 @@ func (s *step) hasBegun() bool {
 	if !s.IsMember(s.me) {
 		return s.member.pace.GetBusy()
 	}
-	return s.member.handIns[s.Step] != nil
+	return s.member.handIns[s.Step] != nil || s.Seats[s.me].HandIn == allreduce.NoData
 }

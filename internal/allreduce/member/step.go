@@ -101,7 +101,7 @@ func (s *step) follow(now time.Time, schedule *allreduce.Schedule) {
 			if held.Known() {
 				s.conflict = s.conflict || sameAttempt
 				s.tell(seat, wire.Lost)
-				s.forgetCopies(seat)
+				s.forgetSent(seat)
 			}
 		}
 	}
@@ -175,6 +175,7 @@ func (s *step) takeDuty() {
 }
 
 // contribute puts this peer's own hand-in to work, unless the schedule counts one from an earlier life.
+// One that replaces another waits until a schedule names it.
 func (s *step) contribute() {
 	s.input = nil
 	if h := s.member.handIns[s.Step]; h != nil && h.Weight > 0 && h.layout != s.Layout.Plain() {
@@ -182,10 +183,17 @@ func (s *step) contribute() {
 		s.member.Refuse(h.at, s.Step, errOtherStage)
 	}
 	own := &s.parts[s.me]
-	for _, h := range [...]*handIn{s.member.handIns[s.Step], s.preview} {
-		if s.input == nil && h != nil && h.Known() && (h != s.preview || s.isQuantized()) && (!own.Known() || own.Contribution == h.Contribution) {
-			s.input, own.Contribution = h, h.Contribution
+	counts := func(h *handIn) bool { return h.Known() && (!own.Known() || own.Contribution == h.Contribution) }
+	for h := s.member.handIns[s.Step]; h != nil && s.input == nil; h = h.before {
+		if counts(h) {
+			s.input = h
 		}
+	}
+	if s.input == nil && s.preview != nil && s.isQuantized() && counts(s.preview) {
+		s.input = s.preview
+	}
+	if s.input != nil {
+		own.Contribution = s.input.Contribution
 	}
 	s.namePreviews()
 	s.tasks = slices.Clone(s.dutyOrder)

@@ -143,6 +143,15 @@ func (p *Pacer) Retry() {
 	}
 }
 
+// RestartUpload forgets the parts that a seat has sent.
+func (p *Pacer) RestartUpload(seat int) {
+	for _, f := range p.Flows {
+		if f.From == seat {
+			f.PartsSent, f.PartsMissing = 0, f.Parts
+		}
+	}
+}
+
 // open finds a flow, or adds it for this pace. They come in pairs, as whichever end can dial must know of the other.
 func (p *pacing) open(from, to int) *Flow {
 	path := forecast.Path{From: from, To: to}

@@ -100,3 +100,8 @@ func (s *stage) isCut() bool {
 		return network.IsCut(f.From, f.To) && s.peers[f.From].works() && s.peers[f.To].works()
 	})
 }
+
+// lastDropped reports whether the last step went without a peer for a reason.
+func (s *stage) lastDropped(seat *seat, reason pb.Drop_Reason) bool {
+	return s.last.DropOf(seat.id).GetReason() == reason
+}

@@ -54,6 +54,9 @@ func (s *stage) assess(now time.Time) bool {
 	if s.refuseDiverged(now) || s.refuseBarred(now) {
 		return false
 	}
+	if s.awaitsContributions() {
+		return false
+	}
 	if s.awaitsVoters(now) {
 		s.lacksQuorum = true
 		return false
@@ -196,7 +199,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		holds, onDisk := seat.Confirms()
 		member := &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
-			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss,
+			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss, Contributions: seat.contributions,
 		}
 		receipt.Members = append(receipt.Members, member)
 	}

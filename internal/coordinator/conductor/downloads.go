@@ -49,7 +49,7 @@ func (s *stage) blameDownloads(now time.Time) {
 	}
 	settled := s.round.IsSettled()
 	isLate := s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips)
-	wantsResults := isLate && !s.isWeightless() && !s.isStale()
+	wantsResults := isLate && !s.isWeightless() && !s.isStale() && !s.awaitsContributions()
 	watching := settled || (wantsResults && s.areOwnersReady(now))
 	// Once enough disks have the result, a repair or a new leader is an excuse for one second only.
 	isOverdue := s.elapsed(now) > s.deadline+commit.RoundTrips*3/4 && s.count((*seat).keeps) >= commit.Copies

@@ -46,7 +46,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	if !s.round.IsRetrying() {
 		seat.drafted = max(seat.drafted, 1-float64(p.ResultsMissing)/float64(s.layout.Chunks()))
 	}
-	if p.PartError != nil && seat.Coding().At(0).IsRate() && !s.isStale() && seat.hasNamed(seat.handIn()) { // or else it may be of another coding, or another input
+	if p.PartError != nil && seat.Coding().At(0).IsRate() && !s.isStale() && seat.sendsNamed() { // or else it may be of another coding, or another input
 		seat.partError = p.PartError
 	}
 	if p.PartsFull && !seat.full {

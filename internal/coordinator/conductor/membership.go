@@ -21,7 +21,7 @@ func (s *stage) review(now time.Time) {
 	}
 	defer s.noteResultBits(s.round.ResultBits())
 	// Members without weight are safe at once, but could commit nothing, so they fix no membership.
-	for _, drop := range s.round.Review(now, s.lacksQuorum || s.isWeightless() || s.awaitsVerdict(now)) {
+	for _, drop := range s.round.Review(now, s.lacksQuorum || s.awaitsContributions() || s.isWeightless() || s.awaitsVerdict(now)) {
 		switch seat := s.peers[drop.Member]; {
 		case seat.gone != nil:
 			s.noteDrop(now, seat, seat.gone)

@@ -103,7 +103,7 @@ func (s *stage) toRecord() (news recorded) {
 		return s.recorded
 	}
 	s.countVotes()
-	if news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes); !s.round.IsTimed() {
+	if news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes); !s.started() || s.schedule == nil {
 		return news
 	}
 	if s.round.IsFixed() {
@@ -115,7 +115,7 @@ func (s *stage) toRecord() (news recorded) {
 
 func (s *stage) membership() *pb.Membership {
 	camps := s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)] // one sketch for each, so that a record does not grow by one for each vote
-	if !s.round.IsTimed() {
+	if !s.started() || s.schedule == nil {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
 		return &pb.Membership{Schedule: schedule, Camps: camps, Passages: s.passagesToRecord()}
 	}

@@ -34,6 +34,8 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return false
 	case !s.round.IsTimed():
 		return true
+	case len(seat.contributions) > 0 && !seat.isOutFor(pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF):
+		return true // or its microbatches must be done again
 	case s.hasMissedDeadline(now, seat), reason == pb.Drop_REASON_CATCHING_UP && s.keepsListening(seat):
 		return false
 	case seat.hadHiccup():
@@ -41,7 +43,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	case s.isAppealing(now, seat):
 		reachesAll := seat.cuts == 0 || s.isCutOnlyFromOutsiders(seat)
 		return reachesAll && s.canMeetDeadline(seat) && !seat.IsQuiet(now)
-	case s.awaitsReturn(now, seat), reason == pb.Drop_REASON_CUT_OFF && s.isCutOnlyFromOutsiders(seat):
+	case reason == pb.Drop_REASON_CUT_OFF && s.isCutOnlyFromOutsiders(seat):
 		return true
 	case reason == pb.Drop_REASON_CUT_OFF, seat.isOutFor(pb.Drop_REASON_TOO_SLOW) && seat.wasDroppedInRound():
 		return false // nothing has shown that the cause is gone
@@ -95,7 +97,7 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 		// Nobody hears one whose connections were flushed until it has dialled again.
 		appeals := s.isAppealing(now, seat) && (alive || seat.flush)
 		mayBeAlive := presumed && alive
-		awaited := mayBeAlive || appeals || s.awaitsReturn(now, seat)
+		awaited := mayBeAlive || appeals
 		return awaited && (!s.started() || s.isInTime(now, seat))
 	})
 }
@@ -107,22 +109,6 @@ func (s *stage) awaitsWeight(now time.Time) bool {
 		return seat.isOutAsAbsent() && seat.contributes() && seat.absence(now) == nil
 	}
 	return !s.isPipelined() && s.started() && s.elapsed(now) <= s.deadline && s.isWeightless() && slices.ContainsFunc(s.seats, mayCome)
-}
-
-// awaitsReturn reports whether a peer fell silent or was cut off during the microbatches, and may yet be back within
-// a hiccup of the round's start. A short round would be over before that.
-func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
-	// A cut is known to be over only when all its lanes have been dialled again.
-	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
-	reason, age := seat.drop.GetReason(), s.elapsed(now)
-	mayRedial := reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial
-	soon := mayRedial || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
-	return s.isPipelined() && soon && !s.lastDropped(seat, reason)
-}
-
-// lastDropped reports whether the last step went without a peer for a reason.
-func (s *stage) lastDropped(seat *seat, reason pb.Drop_Reason) bool {
-	return s.last.DropOf(seat.id).GetReason() == reason
 }
 
 // noteMiss expects an absent peer again if it has missed a step only because nobody waited for it.

@@ -153,7 +153,7 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_SILENT, "nobody heard from it for %v", commit.SilentAfter)
 	case s.isLeftBehind(now, seat):
 		return seat.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", commit.SilentAfter)
-	case seat.Known() && seat.last.GetLife() != 0 && !seat.hasNamed(h):
+	case seat.Known() && seat.last.GetLife() != 0 && !seat.sendsNamed():
 		// The step knows only its first hand-in. What is wrong with a later one is no fault of that.
 		return seat.dropped(pb.Drop_REASON_SILENT, "it restarted during the round")
 	case h.GetRefused() != "":

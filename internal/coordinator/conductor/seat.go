@@ -39,12 +39,13 @@ type seat struct {
 	progressAt time.Time    // when it last reported any
 	owing      bool         // as an owner, it was last seen with chunks unfinished
 
-	norm          float32  // of its hand-in, as it reported it
-	loss          *float32 // likewise
-	partError     *float64 // of its parts in their present coding, once it has told that
-	rejected      *pb.Drop // why its hand-in cannot count in this step
-	firstRefusal  *pb.Drop // its drop for an input that had no name, if another has followed
-	reportedAlone bool     // another was dropped for a norm that only this peer found too large
+	contributions []*pb.Contribution // in a pipeline, those that are folded into its hand-in
+	norm          float32            // of its hand-in, as it reported it
+	loss          *float32           // likewise
+	partError     *float64           // of its parts in their present coding, once it has told that
+	rejected      *pb.Drop           // why its hand-in cannot count in this step
+	firstRefusal  *pb.Drop           // its drop for an input that had no name, if another has followed
+	reportedAlone bool               // another was dropped for a norm that only this peer found too large
 
 	handedInAt    time.Time
 	excused       bool   // an owner has been relieved for what may have been its own fault
@@ -178,14 +179,26 @@ func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 // handIn is the peer's offer, unless the step is paused or may not begin, or its key is held.
 func (s *seat) handIn() *pb.HandIn {
 	offer := s.offer()
-	if controls.Halts(s.stage.plan) || s.stage.awaitsSettings() || s.stage.awaits != "" || s.isHeld(offer) {
+	if s.stage.holdsHandIns() || s.isHeld(offer) {
 		return nil
 	}
 	return offer
 }
 
-// offer is what the peer's latest report says of this step, or nil.
+func (s *stage) holdsHandIns() bool {
+	return controls.Halts(s.plan) || s.awaitsSettings() || s.awaits != ""
+}
+
+// offer is the hand-in that the peer reports, if the step could count it.
 func (s *seat) offer() *pb.HandIn {
+	if h := s.reported(); s.fitsStep(h) {
+		return h
+	}
+	return nil
+}
+
+// reported is what the peer's latest report says of this step, or nil.
+func (s *seat) reported() *pb.HandIn {
 	if s.last.GetStep() != s.stage.step {
 		return nil
 	}
@@ -199,10 +212,10 @@ func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
 		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Hold: s.holdMessage(),
-		Loss: s.loss, PartError: s.partError,
+		Loss: s.loss, PartError: s.partError, Contributions: s.contributions,
 	}
 	if s.isOutForUnnamedInput() {
-		m.HandIn, m.Weight, m.Norm, m.Loss = 0, 0, 0, nil // or a successor would take the drop for a finding against this one
+		m.HandIn, m.Weight, m.Norm, m.Loss, m.Contributions = 0, 0, 0, nil, nil // or a successor would take the drop for a finding against this one
 	}
 	return m
 }
@@ -244,7 +257,7 @@ func (s *seat) awaits(receipt *pb.Receipt) bool {
 
 // learnFrom carries what a step showed about a peer into the next.
 func (s *seat) learnFrom(receipt *pb.Receipt) {
-	if s.Known() {
+	if s.hasHandedIn() {
 		s.handedInFor = receipt.Step
 		s.sitsOut.noteHandIn()
 	}

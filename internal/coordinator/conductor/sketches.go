@@ -47,7 +47,7 @@ func (s *seat) withholdsSketch() bool {
 // owesVote reports whether the step waits for a seat's. That of a follower is all that can show a lone member's fault,
 // and once it has seen one, the deadline does not end the wait.
 func (s *seat) owesVote() bool {
-	if s.isActive() {
+	if s.isActive() && (!s.Known() || s.hasHandedIn()) {
 		return s.sketch() == nil && !s.withholdsSketch()
 	}
 	standing, now := s.standing(), s.stage.tickedAt

@@ -70,6 +70,7 @@ type attempt struct {
 	guard    *guard.Step
 	legacy   legacy
 	recorded recorded
+	workload
 
 	awaits     string // why its round may not begin: see waits.go
 	awaitedAt  time.Time
@@ -220,6 +221,7 @@ func (s *stage) tick(now time.Time) {
 	}
 	s.review(now)
 	s.callAttendants(now) // an owner that has just been dropped may keep its slices
+	s.reviewContributions()
 	s.recode(now, due)
 	s.reslice(now, due)
 	s.foretell(now)
@@ -282,31 +284,45 @@ func (s *stage) hear(now time.Time, seat *seat) {
 
 func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	h := seat.handIn()
-	named := allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}
-	if !named.Known() || allreduce.CheckWeight(s.settings.Bounds, named.Weight) != nil {
+	if h.GetId() == 0 || allreduce.CheckWeight(s.settings.Bounds, h.Weight) != nil {
 		return
 	}
 	seat.absent = false
-	if !seat.Known() {
-		if seat.isOutForUnnamedInput() {
-			seat.firstRefusal = seat.drop
-		}
-		expected := seat.contributes()
-		s.round.HandIn(seat.index, named)
-		if seat.norm, seat.loss = h.Norm, h.Loss; h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
-			seat.pull = named.Weight * float64(h.Norm)
-		}
-		if seat.contributes() != expected {
-			s.reroute(now)
-		}
+	if !seat.Known() && seat.isOutForUnnamedInput() {
+		seat.firstRefusal = seat.drop
 	}
-	seat.noteSum(h)
+	if !seat.Known() || seat.isOutdatedBy(h) {
+		s.take(now, seat, h)
+	}
 	if !seat.revoked {
 		s.ballot.Vote(seat.id, seat.name, h.Sketch, seat.hasNamed(h))
 	}
 	seat.handedInAt = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
-	if seat.isMember() {
+	if seat.isMember() && !s.isPipelined() {
 		s.startFor(now, seat)
+	}
+}
+
+// take makes a hand-in the seat's, unless there is a finding against the last.
+func (s *stage) take(now time.Time, seat *seat, h *pb.HandIn) {
+	named, expected := allreduce.Contribution{HandIn: h.Id, Weight: h.Weight}, seat.contributes()
+	isReplaced := seat.replaces(h) && named != seat.Contribution()
+	if isReplaced {
+		s.round.Replace(now, seat.index, named)
+	} else {
+		s.round.HandIn(seat.index, named)
+	}
+	if seat.Contribution() != named {
+		return
+	}
+	seat.contributions, seat.norm, seat.loss = h.Contributions, h.Norm, h.Loss
+	if h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
+		seat.pull = named.Weight * float64(h.Norm)
+	}
+	if isReplaced {
+		s.restartUpload(now, seat)
+	} else if seat.contributes() != expected {
+		s.reroute(now)
 	}
 }
 
@@ -314,7 +330,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // and the members' may never come.
 func (s *stage) startForOutsiders(now time.Time) {
 	for _, seat := range s.seats {
-		isOutsider := seat.Known() && !seat.isMember()
+		isOutsider := seat.Known() && !seat.isMember() && !s.isPipelined()
 		if isOutsider && seat.absence(now) == nil && !seat.isEarly() {
 			s.startFor(now, seat)
 		}
@@ -380,7 +396,7 @@ func (s *stage) announce(now time.Time) {
 	s.schedule = &pb.Schedule{
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step, HasSiblings: s.settings.Stages > 1,
-		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(),
+		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(), AwaitsMore: s.holdsMeansBack(),
 		Edition: s.plan.Controls.GetEdition(), Changing: controls.IsChanging(s.plan.Controls),
 		LearningRateFactor: s.plan.Controls.GetLearningRateFactor(), NeedsLoss: s.needsLoss(),
 		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),

@@ -117,7 +117,7 @@ func (s *stage) recover(now time.Time) {
 		s.adopt(now, newest)
 	}
 	s.awaitMachines(now)
-	if at := s.firstHandIn(); !at.IsZero() && !s.started() {
+	if at := s.firstHandIn(); !at.IsZero() && !s.started() && !s.isPipelined() {
 		s.round.ResumeClock(s.bornAt, commit.Clock{}, s.bornAt.Sub(at)) // the last conductor was lost before its first record
 	}
 	if s.started() {
@@ -175,7 +175,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		was := schedule.Seats[i]
 		reason := was.Drop.GetReason()
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
-		seat.loss, seat.partError = was.Loss, was.PartError
+		seat.loss, seat.partError, seat.contributions = was.Loss, was.PartError, was.Contributions
 		if reason != pb.Drop_REASON_RESTING && seat.rests() {
 			seat.repose.Wake(s.plans.Newest()) // as the last conductor did
 		}

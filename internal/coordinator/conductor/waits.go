@@ -27,7 +27,7 @@ func (s *stage) hasState() bool {
 
 // couldCarryOn is false in a production run of a peer that has no state to apply the stage's results to. Its disk would save no step.
 func (s *seat) couldCarryOn() bool {
-	return !s.stage.isProduction() || s.isCounted() || s.last.GetHasTrainer() || s.stage.hasFile(s) || !s.stage.hasState()
+	return !s.stage.isProduction() || (s.isMember() && s.hasHandedIn()) || s.last.GetHasTrainer() || s.stage.hasFile(s) || !s.stage.hasState()
 }
 
 // mayKeep errs towards yes: a trainer that has been late shows only by its next hand-in that it is back.

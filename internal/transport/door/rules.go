@@ -38,6 +38,7 @@ var rules = map[protoreflect.FullName]rule{
 	"WorkReport.steps":           {most: mostOpenSteps},
 	"WorkReport.asks":            {most: mostOpenSteps},
 	"SeatAccount.contributions":  {most: 256},
+	"HandIn.contributions":       {most: 256},
 	"SeatAccount.rejected":       {most: 256},
 	"Report.sought":              {most: 64},
 	"Report.landmarks_us":        {most: 64},
