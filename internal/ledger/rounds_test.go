@@ -38,3 +38,26 @@ func TestOnlyTheLeaderRecordsRoundsAndAReceiptReplacesTheRecord(t *testing.T) {
 		t.Errorf("its own first record is not stored: %v", got)
 	}
 }
+
+func TestEntriesFollowEachOtherAndComeWithTheirReceipts(t *testing.T) {
+	t.Parallel()
+	l, _, old := lead(newRun(t, 1))
+	ctx := within(t, longWait)
+	commit(t, old, 0, 1)
+	entry := func(number uint64) *pb.Entry { return &pb.Entry{Number: number} }
+	testkit.Check(t, old.Enter(ctx, entry(1), 1))
+	testkit.Check(t, old.Enter(ctx, entry(1), 1)) // a repeat
+	wantError(t, old.Enter(ctx, entry(3), 1), records.ErrConflict)
+	wantError(t, old.Enter(ctx, entry(2), 2, &pb.Receipt{Step: 1, Plan: 7}), records.ErrConflict)
+	testkit.Check(t, old.Enter(ctx, entry(2), 1))
+	wantError(t, old.Enter(ctx, entry(2), 2, &pb.Receipt{Step: 1, Plan: 1}), records.ErrConflict)
+	testkit.Check(t, old.Enter(ctx, entry(3), 2, &pb.Receipt{Step: 1, Plan: 1}))
+	wantError(t, old.Enter(ctx, entry(1), 1), records.ErrConflict) // one that lands after it was deleted
+
+	term := testkit.Must(l.Claim(ctx))
+	wantError(t, old.Enter(ctx, entry(4), 4), records.ErrDeposed)
+	_, last, err := term.Inheritance(ctx)
+	if got := testkit.Must(term.Entries(ctx)); len(got) != 2 || got[0].Number != 2 || err != nil || last[0].GetStep() != 1 {
+		t.Errorf("the successor finds %v and %v: %v", got, last, err)
+	}
+}

@@ -603,7 +603,9 @@ type WorkReport struct {
 	// The slower direction of its link, in bytes a second, as the peer has found it.
 	Link float32 `protobuf:"fixed32,7,opt,name=link,proto3" json:"link,omitempty"`
 	// The X25519 public key of this life, for sealing what crosses a relay.
-	SealKey       []byte `protobuf:"bytes,8,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
+	SealKey []byte `protobuf:"bytes,8,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
+	// It has been told to leave, and stays only to finish what it has begun.
+	Leaving       bool `protobuf:"varint,9,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *WorkReport) GetSealKey() []byte {
 	return nil
 }
 
+func (x *WorkReport) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 // An Ask is a trainer's request for a step's microbatches, or for their end.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -701,8 +710,9 @@ type Ask struct {
 	// The step after which its state is, and that state's stage. Absent if it names none.
 	Base  *uint64 `protobuf:"varint,2,opt,name=base,proto3,oneof" json:"base,omitempty"`
 	Stage uint32  `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	// It is there to take tasks. If not, it has gone, or can only wait for the step to end.
+	// It is there to take tasks, or else it only waits for the step to end. With neither, it has gone.
 	Serves bool `protobuf:"varint,4,opt,name=serves,proto3" json:"serves,omitempty"`
+	Waits  bool `protobuf:"varint,7,opt,name=waits,proto3" json:"waits,omitempty"`
 	// Of that state. It may never contribute.
 	Sketch *Sketch `protobuf:"bytes,5,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Tells this showing of a sketch from the peer's others, in any life.
@@ -765,6 +775,13 @@ func (x *Ask) GetStage() uint32 {
 func (x *Ask) GetServes() bool {
 	if x != nil {
 		return x.Serves
+	}
+	return false
+}
+
+func (x *Ask) GetWaits() bool {
+	if x != nil {
+		return x.Waits
 	}
 	return false
 }
@@ -1735,6 +1752,7 @@ type Entry_Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cause         string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Stage         uint32                 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1781,6 +1799,13 @@ func (x *Entry_Abort) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Entry_Abort) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
 }
 
 // A Record is what the entry does to one step.
@@ -1957,7 +1982,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\vhop_address\x18\x03 \x01(\tR\n" +
 	"hopAddress\x12!\n" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x12\x19\n" +
-	"\bseal_key\x18\x05 \x01(\fR\asealKey\"\xf4\x01\n" +
+	"\bseal_key\x18\x05 \x01(\fR\asealKey\"\x8e\x02\n" +
 	"\n" +
 	"WorkReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
@@ -1967,12 +1992,14 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\tcompute_s\x18\x05 \x01(\x02R\bcomputeS\x12\x12\n" +
 	"\x04rate\x18\x06 \x01(\x02R\x04rate\x12\x12\n" +
 	"\x04link\x18\a \x01(\x02R\x04link\x12\x19\n" +
-	"\bseal_key\x18\b \x01(\fR\asealKey\"\xb2\x01\n" +
+	"\bseal_key\x18\b \x01(\fR\asealKey\x12\x18\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\"\xc8\x01\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\x04base\x18\x02 \x01(\x04H\x00R\x04base\x88\x01\x01\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x16\n" +
-	"\x06serves\x18\x04 \x01(\bR\x06serves\x12-\n" +
+	"\x06serves\x18\x04 \x01(\bR\x06serves\x12\x14\n" +
+	"\x05waits\x18\a \x01(\bR\x05waits\x12-\n" +
 	"\x06sketch\x18\x05 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\ashowing\x18\x06 \x01(\x06R\ashowingB\a\n" +
 	"\x05_base\"|\n" +
@@ -2024,7 +2051,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1a\n" +
 	"\bgradient\x18\x03 \x01(\bR\bgradient\x12\x16\n" +
 	"\x06awaits\x18\x04 \x01(\bR\x06awaits\x12*\n" +
-	"\x05trace\x18\x05 \x01(\v2\x14.swarmweave.v1.TraceR\x05trace\"\xd4\x06\n" +
+	"\x05trace\x18\x05 \x01(\v2\x14.swarmweave.v1.TraceR\x05trace\"\xea\x06\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.swarmweave.v1.Entry.RecordR\arecords\x1aC\n" +
@@ -2038,10 +2065,11 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\x06R\x02id\x123\n" +
 	"\x06spared\x18\x03 \x03(\v2\x1b.swarmweave.v1.ContributionR\x06spared\x12\x18\n" +
 	"\arefused\x18\x04 \x03(\rR\arefused\x12\x18\n" +
-	"\aforgone\x18\x05 \x03(\rR\aforgone\x1a5\n" +
+	"\aforgone\x18\x05 \x03(\rR\aforgone\x1aK\n" +
 	"\x05Abort\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\x1a\xbc\x03\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\x1a\xbc\x03\n" +
 	"\x06Record\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12.\n" +
 	"\x05shape\x18\x02 \x01(\v2\x18.swarmweave.v1.StepShapeR\x05shape\x122\n" +

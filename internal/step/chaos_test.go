@@ -257,8 +257,10 @@ func (l *leader) tick(ordersAll bool) {
 	}
 }
 
-func (l *leader) Plan(number, _ uint64) (uint64, step.Shape, bool) {
-	return number, l.c.shape, l.lastStep == 0 || number <= l.lastStep
+func (l *leader) IsAwaited(step.Key) bool { return true }
+
+func (l *leader) Plan(number, decided uint64) (step.Key, step.Shape, bool) {
+	return step.Key{Step: number, Plan: number, Base: decided}, l.c.shape, l.lastStep == 0 || number <= l.lastStep
 }
 
 func (l *leader) Roster(step.Key) [][]step.Candidate {

@@ -88,7 +88,8 @@ func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 			sound = append(sound, taker{candidate, seat.Number, seat.left()})
 		}
 	}
-	for _, takers := range [...][]taker{sound, doubtful} {
+	regular := slices.DeleteFunc(slices.Clone(sound), func(t taker) bool { return t.IsReserve })
+	for _, takers := range [...][]taker{regular, sound, doubtful} {
 		if len(takers) > 0 {
 			return takers
 		}
@@ -137,7 +138,7 @@ func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 
 // advise brings every seat's advice up to date.
 func (s *Step) advise(roster [][]Candidate, isOldest bool) {
-	isComplete := isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
+	s.isComplete = isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
 	unwanted := s.unwanted()
 	var spare Set
 	if s.isShortened && s.mayLose() > 0 {
@@ -147,7 +148,7 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 		sheds, unwantedCells := s.sheds(stage, roster[stage]), s.cellsOf(stage, unwanted)
 		for _, number := range row.seats {
 			seat := s.seat(number)
-			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: isComplete}
+			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: s.isComplete}
 			if shed := sheds[number]; shed > 0 {
 				advice.Shed = lowest(without(seat.owes, seat.counted), shed)
 			}

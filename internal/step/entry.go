@@ -10,6 +10,7 @@ type Entry struct {
 }
 
 // A Record is what an entry does to one step. It opens the step if its key names that entry.
+// One whose key names none aborts a step that was never opened.
 type Record struct {
 	Key
 	// Shape is set in the record that opens it.
@@ -86,6 +87,8 @@ type Receipt struct {
 // An Abort says why a step has no result.
 type Abort struct {
 	Cause Cause
+	// Stage is where, or else 0.
+	Stage int
 	// Detail says what happened, and what to do about it.
 	Detail string
 }
@@ -106,6 +109,6 @@ const (
 	Voided Cause = "voided"
 )
 
-func abortf(cause Cause, format string, args ...any) *Abort {
-	return &Abort{cause, fmt.Sprintf(format, args...)}
+func abortf(cause Cause, stage int, format string, args ...any) *Abort {
+	return &Abort{cause, stage, fmt.Sprintf(format, args...)}
 }

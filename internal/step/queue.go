@@ -49,6 +49,33 @@ func (q *Queue) Oldest() (decided, oldest uint64) {
 	return q.decided, q.open[0].key.Entry
 }
 
+// Needed returns the first entry that the next leader needs once the proposal is stored, which is that one at the latest.
+func (q *Queue) Needed() uint64 {
+	left := q.open
+	switch first := q.proposal.Records[0]; {
+	case first.Abort != nil:
+		left = nil
+	case first.Commit != nil:
+		left = left[1:]
+	}
+	if len(left) == 0 {
+		return q.proposal.Number
+	}
+	return left[0].key.Entry
+}
+
+// SetPatience replaces that of the config.
+func (q *Queue) SetPatience(patience time.Duration) { q.config.Patience = patience }
+
+// Cancel aborts the next step that has no outcome, whether it is open or not. Repeat it until that is proposed.
+func (q *Queue) Cancel(abort Abort) {
+	if len(q.open) > 0 {
+		q.open[0].Doom(abort)
+	} else if q.proposal == nil {
+		q.proposal = &Entry{Number: q.version + 1, Records: []Record{{Key: Key{Step: q.decided + 1}, Abort: &abort}}}
+	}
+}
+
 // Open lists the open steps, the oldest first. The caller must not change the list.
 func (q *Queue) Open() []*Step { return q.open }
 
@@ -116,6 +143,9 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 			q.limits.relax()
 		}
 		switch s := q.find(r.Key); {
+		case r.Entry == 0 && r.Step > q.decided:
+			assert.That(len(q.open) == 0, "only the next step is aborted unopened")
+			q.decided = r.Step
 		case s == nil: // a new leader reads past the last records of steps that are decided
 		case r.Commit != nil || r.Abort != nil:
 			ended = q.end(s, r)
@@ -143,7 +173,7 @@ func (q *Queue) end(s *Step, r Record) (ended []*Step) {
 	} else {
 		s.endAborted(r.Abort)
 		for _, later := range q.open[1:] {
-			later.endAborted(abortf(Voided, "step %d aborted", s.key.Step))
+			later.endAborted(abortf(Voided, 0, "step %d aborted", s.key.Step))
 			ended = append(ended, later)
 		}
 	}
@@ -168,14 +198,15 @@ func (q *Queue) Tick(now time.Time, world World) {
 	for i, s := range q.open {
 		believed, rounds := world.Roster(s.key), s.hearRounds(world)
 		s.review()
-		if i == 0 {
+		mayEnd := i == 0 && (s.doom != nil || world.IsAwaited(s.key))
+		if mayEnd {
 			s.age(passed)
 			s.watch(passed, believed, q.limits)
 		}
 		roster := q.limits.apply(believed)
 		s.advise(roster, i == 0)
 		r, abort := s.repair(roster, rounds, q.config.Forgo)
-		if i == 0 {
+		if mayEnd {
 			r = s.conclude(r, abort, q.config.Patience, rounds)
 		}
 		switch {
@@ -193,7 +224,7 @@ func (q *Queue) Tick(now time.Time, world World) {
 		}
 	}
 	if open < q.config.Depth {
-		entry.Records = append(entry.Records, q.opening(world, Key{Step: decided + uint64(open) + 1, Base: decided, Entry: entry.Number})...)
+		entry.Records = append(entry.Records, q.opening(world, decided+uint64(open)+1, decided, entry.Number)...)
 	}
 	if len(entry.Records) > 0 {
 		q.proposal = &entry
@@ -201,13 +232,14 @@ func (q *Queue) Tick(now time.Time, world World) {
 }
 
 // opening returns the record that deals the waiting step, or none if that must wait longer.
-func (q *Queue) opening(world World, key Key) []Record {
-	plan, shape, mayOpen := world.Plan(key.Step, key.Base)
+func (q *Queue) opening(world World, step, decided, entry uint64) []Record {
+	key, shape, mayOpen := world.Plan(step, decided)
 	if !mayOpen {
 		return nil
 	}
 	assert.That(shape.Stages > 0 && shape.Microbatches > 0, "a step has cells")
-	key.Plan = plan
+	assert.That(key.Step == step && key.Base <= decided, "a step is computed on a state that exists")
+	key.Entry = entry
 	return q.waiting.deal(key, shape, q.limits.apply(world.Roster(key)), q.open)
 }
 
@@ -215,7 +247,7 @@ func (q *Queue) opening(world World, key Key) []Record {
 // contribution is being voided, but not for repairs that no cell needs.
 func (s *Step) conclude(repairs Record, abort *Abort, patience time.Duration, rounds []Round) Record {
 	receipt, failure := s.decide(patience, rounds)
-	if abort = cmp.Or(abort, failure); abort != nil {
+	if abort = cmp.Or(s.doom, abort, failure); abort != nil {
 		return Record{Key: s.key, Abort: abort}
 	}
 	voids := func(f Fence) bool { return len(f.Spared) < len(s.seat(f.Seat).contributions) }

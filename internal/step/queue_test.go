@@ -13,12 +13,14 @@ import (
 // A bench has a queue with two stages of two workers, numbered 0 to 3, and a ledger that stores at once.
 type bench struct {
 	*Queue
-	t      *testing.T
-	now    time.Time
-	rates  map[uint64]float64
-	rounds [2]Round
-	ledger []Entry
-	ended  []*Step
+	t                    *testing.T
+	now                  time.Time
+	rates                map[uint64]float64
+	rounds               [2]Round
+	ledger               []Entry
+	ended                []*Step
+	isForsaken, isHalted bool
+	reserve              uint64 // 1 more than its number
 }
 
 func newBench(t *testing.T, depth int) *bench {
@@ -28,8 +30,10 @@ func newBench(t *testing.T, depth int) *bench {
 	return b
 }
 
-func (b *bench) Plan(_, _ uint64) (uint64, Shape, bool) {
-	return 1, Shape{Stages: 2, Microbatches: 100}, true
+func (b *bench) IsAwaited(Key) bool { return !b.isForsaken }
+
+func (b *bench) Plan(number, decided uint64) (Key, Shape, bool) {
+	return Key{Step: number, Plan: 1, Base: decided}, Shape{Stages: 2, Microbatches: 100}, !b.isHalted
 }
 
 func (b *bench) Round(_ Key, stage int) Round { return b.rounds[stage] }
@@ -38,7 +42,7 @@ func (b *bench) Roster(Key) [][]Candidate {
 	roster := make([][]Candidate, 2)
 	for peer := range uint64(4) {
 		if rate, isThere := b.rates[peer]; isThere {
-			roster[peer/2] = append(roster[peer/2], Candidate{Worker: Worker{Peer: peer}, Rate: rate})
+			roster[peer/2] = append(roster[peer/2], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve})
 		}
 	}
 	return roster
@@ -192,7 +196,62 @@ func TestARoundThatFailsAbortsAtOnce(t *testing.T) {
 	b := newBench(t, 1)
 	b.rounds[1].Failure = "no disks"
 	b.tick()
-	b.wantAbort(RoundFailed, "stage 1: no disks")
+	b.wantAbort(RoundFailed, "no disks")
+}
+
+func TestAStepThatNobodyAwaitsEndsOnlyIfItIsCancelled(t *testing.T) {
+	b := newBench(t, 1)
+	b.isForsaken = true
+	clear(b.rates)
+	for range 100 {
+		b.tick()
+	}
+	if len(b.ended) > 0 {
+		t.Fatal("it has ended")
+	}
+	b.Cancel(Abort{Cause: Cancelled, Detail: "a rollback"})
+	b.tick()
+	b.wantAbort(Cancelled, "a rollback")
+}
+
+func TestTheNeededEntriesGiveTheNextLeaderTheOpenSteps(t *testing.T) {
+	b := newBench(t, 2)
+	isSame := func(a, b *Step) bool { return a.key == b.key && slices.Equal(a.Seats(), b.Seats()) }
+	check := func(decided uint64, open int) {
+		t.Helper()
+		b.Tick(b.now, b)
+		needed := b.Needed()
+		b.tick()
+		next := New(b.config, decided, needed)
+		for _, entry := range b.ledger[needed-1:] {
+			next.Stored(entry)
+		}
+		if next.decided != b.decided || len(next.open) != open || !slices.EqualFunc(next.open, b.open, isSame) {
+			t.Fatalf("from entry %d it has %+v", needed, next)
+		}
+	}
+	check(0, 2)
+	b.finish(1, 1, 1, 1)
+	check(1, 2)
+	b.isHalted = true
+	b.Cancel(Abort{Cause: Cancelled})
+	check(2, 0)
+	b.Cancel(Abort{Cause: Cancelled}) // a step that was never opened
+	check(3, 0)
+}
+
+func TestAReserveWorksOnlyIfNobodyElseCan(t *testing.T) {
+	b := newBench(t, 2)
+	b.reserve = 1
+	b.tick()
+	if steps := b.Order(Worker{}).Steps; len(steps) != 1 {
+		t.Fatalf("it has seats in %d steps", len(steps))
+	}
+	delete(b.rates, 1)
+	b.tick()
+	if steps := b.Order(Worker{}).Steps; len(steps) != 2 || steps[1].Owes.CountWithout() != 100 {
+		t.Fatalf("alone, it has %v", steps)
+	}
 }
 
 func TestOnlyNewProgressRestartsTheClock(t *testing.T) {

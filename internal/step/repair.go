@@ -26,7 +26,7 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 			}
 			fence := seat.fence(isListed[seat.Worker], needed, rounds[stage])
 			if overlap(fence.Refused, row.refused) {
-				return r, abortf(RefusedTwice, "two workers of stage %d got no sound gradient from one microbatch: check the data, the model and the learning rate", stage)
+				return r, abortf(RefusedTwice, stage, "two workers of stage %d got no sound gradient from one microbatch: check the data, the model and the learning rate", stage)
 			}
 			if fence.Fault != 0 {
 				fence.Forgone = seat.forgoes(fence, mayForgo)
@@ -47,7 +47,7 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 			r.Yields = append(r.Yields, yields...)
 			s.divide(&r, stage, vacant, quickest(takers, vacant.CountWithout()))
 		} else if offered.AddAll(row.unheld); !s.mayGetATaker(roster[stage], r.Fences) && s.isNeeded(offered) {
-			return r, abortf(NoWorker, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
+			return r, abortf(NoWorker, stage, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
 		}
 	}
 	return r, nil

@@ -49,6 +49,7 @@ type Step struct {
 	isDoomStored, isShortened bool
 
 	complaints map[complaint]witness
+	isComplete bool // as last advised
 
 	mostDone int           // the most progress that there has been, so that a repair never restarts the clock
 	still    time.Duration // since then
@@ -159,14 +160,11 @@ func (s *Step) age(passed time.Duration) {
 
 // decide returns the oldest step's receipt, once every round has the average of exactly its members, or else why it cannot have one.
 func (s *Step) decide(patience time.Duration, rounds []Round) (*Receipt, *Abort) {
-	if s.doom != nil {
-		return nil, s.doom
-	}
 	if s.still > patience {
-		return nil, abortf(Overdue, "no microbatch got further for %v: check the workers' links and trainers, or set a longer deadline", patience)
+		return nil, abortf(Overdue, 0, "no microbatch got further for %v: check the workers' links and trainers, or set a longer deadline", patience)
 	}
 	if stage := slices.IndexFunc(rounds, func(r Round) bool { return r.Failure != "" }); stage >= 0 {
-		return nil, abortf(RoundFailed, "stage %d: %s", stage, rounds[stage].Failure)
+		return nil, abortf(RoundFailed, stage, "%s", rounds[stage].Failure)
 	}
 	if s.phase != Reducing {
 		return nil, nil
@@ -181,7 +179,7 @@ func (s *Step) decide(patience time.Duration, rounds []Round) (*Receipt, *Abort)
 		receipt.Forgone = append(receipt.Forgone, slices.Clone(s.stages[stage].forgone))
 	}
 	if err := receipt.Check(s.Shape); err != nil {
-		return nil, abortf(Mismatch, "%v: check that all stages' trainers run the same code on the same data", err)
+		return nil, abortf(Mismatch, 0, "%v: check that all stages' trainers run the same code on the same data", err)
 	}
 	return receipt, nil
 }

@@ -33,6 +33,7 @@ type seat struct {
 	holds, owes Set
 	granted     uint64
 	fault       Fault // 0 unless it is fenced
+	lost        int   // the cells that its fences have taken from it
 	// hasNews says that its assignment has changed since the conductor was last told.
 	hasNews bool
 
@@ -92,6 +93,7 @@ func (t *table) fence(f Fence) {
 	for _, spared := range f.Spared {
 		s.note(spared)
 	}
+	s.lost += s.owes.CountWithout(s.contributed)
 	t.release(s, without(s.owes, s.contributed))
 	for cell := range slices.Clone(s.holds).All() {
 		t.seatAt(s.stage, cell, 0)

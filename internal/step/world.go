@@ -7,8 +7,9 @@ import (
 
 // A World is what the conductor knows beside the reports. The queue asks at each tick, and keeps no answer.
 type World interface {
-	// Plan says under which plan and in which shape a step would be computed on a base, and whether it may open now.
-	Plan(step, base uint64) (plan uint64, shape Shape, ok bool)
+	// Plan says under which key and in which shape a step would be computed, and whether it may open now.
+	// The key names no entry, and its base is no later than the last step that is decided.
+	Plan(step, decided uint64) (key Key, shape Shape, ok bool)
 	// Roster lists, by stage, the workers that may have a part in a step. Whoever has a seat and is not listed is fenced,
 	// so a new leader must list those that it has yet to hear. A worker has the same stage throughout a step.
 	//
@@ -16,6 +17,9 @@ type World interface {
 	Roster(key Key) [][]Candidate
 	// Round is the state of a stage's averaging.
 	Round(key Key, stage int) Round
+	// IsAwaited is false of a step that trainers may have begun only because they work ahead, and have had their last.
+	// Such a step is repaired, but does not end.
+	IsAwaited(key Key) bool
 }
 
 // A Candidate is a worker that is present.
@@ -26,6 +30,8 @@ type Candidate struct {
 	Rate float64
 	// IsExcused says the same for the whole step, so nobody waits: it rests, leaves, or will not have the step's base state.
 	IsExcused bool
+	// IsReserve says that it is given cells only if the stage has nobody else who is fit for them.
+	IsReserve bool
 }
 
 func (c Candidate) works() bool { return !c.IsExcused && c.Rate > 0 && c.Rate <= math.MaxFloat32 }

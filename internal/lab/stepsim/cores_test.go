@@ -272,8 +272,10 @@ type seenWorld struct {
 	sight
 }
 
-func (w seenWorld) Plan(number, _ uint64) (uint64, step.Shape, bool) {
-	return 1, w.config.Shape, number <= uint64(max(1, w.steps))
+func (w seenWorld) IsAwaited(step.Key) bool { return true }
+
+func (w seenWorld) Plan(number, decided uint64) (step.Key, step.Shape, bool) {
+	return step.Key{Step: number, Plan: 1, Base: decided}, w.config.Shape, number <= uint64(max(1, w.steps))
 }
 
 func (w seenWorld) Roster(step.Key) [][]step.Candidate {

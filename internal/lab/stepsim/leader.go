@@ -136,10 +136,12 @@ func (l *leader) judgeProposal(entry step.Entry) {
 }
 
 // Plan has a new one for every few steps.
-func (w *world) Plan(number, _ uint64) (uint64, step.Shape, bool) {
+func (w *world) Plan(number, decided uint64) (step.Key, step.Shape, bool) {
 	plan := 1 + number/3
-	return plan, w.rulesOf(plan).Shape, true
+	return step.Key{Step: number, Plan: plan, Base: decided}, w.rulesOf(plan).Shape, true
 }
+
+func (w *world) IsAwaited(step.Key) bool { return true }
 
 func (w *world) Roster(key step.Key) [][]step.Candidate {
 	roster := make([][]step.Candidate, w.Stages)

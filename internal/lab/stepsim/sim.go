@@ -179,7 +179,7 @@ func (w *world) store(entry step.Entry) (isStored bool) {
 		w.tally.EntryBytes += recordBytes(r)
 		switch {
 		case r.Entry == entry.Number:
-			if plan, _, _ := w.Plan(r.Step, r.Base); plan != r.Plan {
+			if plan, _, _ := w.Plan(r.Step, r.Base); plan.Plan != r.Plan {
 				violate("step %d opens under another plan than its own", r.Step)
 			}
 			w.tries[r.Key] = &try{rounds: make([]round, w.Stages), leftOut: map[int]int{}}

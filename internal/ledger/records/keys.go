@@ -64,6 +64,8 @@ func checkpointKey(record *pb.Checkpoint) string {
 // settledKey is there once a checkpoint's record is final.
 func settledKey(record *pb.Checkpoint) string { return "settled-" + checkpointKey(record) }
 
+func entryKey(n uint64) string { return "entry/" + number(n) }
+
 func membershipKey(stage uint32) string { return "membership/" + number(uint64(stage)) }
 
 // sizeKey holds a receipt's length, and whether it is an abort's, so that pruning need not read receipts.

@@ -136,12 +136,17 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 // It returns nil if the receipts are stored, even by an earlier call of this Term whose outcome was unknown. Otherwise
 // the error is ErrDeposed, ErrConflict or ErrUnknown. After ErrUnknown, announce nothing: repeat the call.
 func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
+	return t.commitWith(ctx, receipts, nil, nil)
+}
+
+// commitWith adds conditions and writes to Commit's.
+func (t *Term) commitWith(ctx context.Context, receipts []*pb.Receipt, conditions []clientv3.Cmp, writes []clientv3.Op) error {
 	for {
 		revoked, err := t.Book.store.Read(ctx, clientv3.OpGet(revokedPrefix, clientv3.WithPrefix(), clientv3.WithSerializable()))
 		if err != nil {
 			return err
 		}
-		if err := t.commit(ctx, receipts, revoked); !errors.Is(err, errNewRevocation) {
+		if err := t.commit(ctx, receipts, revoked, conditions, writes); !errors.Is(err, errNewRevocation) {
 			return err
 		}
 	}
@@ -165,7 +170,7 @@ func unrevoked(receipts []*pb.Receipt, revoked Outcome) (clientv3.Cmp, identity.
 	return clientv3.Compare(clientv3.CreateRevision(revokedPrefix), "<", revoked.Header.Revision+1).WithPrefix(), 0
 }
 
-func (t *Term) commit(ctx context.Context, receipts []*pb.Receipt, revoked Outcome) error {
+func (t *Term) commit(ctx context.Context, receipts []*pb.Receipt, revoked Outcome, also []clientv3.Cmp, writes []clientv3.Op) error {
 	first := receipts[0] // what is found of it holds for all
 	stage, step := first.Stage, first.Step
 	conditions := []clientv3.Cmp{
@@ -179,7 +184,7 @@ func (t *Term) commit(ctx context.Context, receipts []*pb.Receipt, revoked Outco
 	if sooner != nil {
 		conditions = []clientv3.Cmp{is(epochKey, "=", t.Epoch), is(firstStepKey(first.Plan), "=", sooner.FirstStep)}
 	}
-	var writes []clientv3.Op
+	conditions, writes = append(conditions, also...), slices.Clip(writes)
 	sizeBytes := 0
 	for _, receipt := range receipts {
 		if receipt.Step != step || receipt.Plan != first.Plan {

@@ -64,12 +64,12 @@ func fromAbort(a *step.Abort) *pb.Entry_Abort {
 	if a == nil {
 		return nil
 	}
-	return &pb.Entry_Abort{Cause: string(a.Cause), Detail: a.Detail}
+	return &pb.Entry_Abort{Cause: string(a.Cause), Stage: uint32(a.Stage), Detail: a.Detail}
 }
 
 func toAbort(m *pb.Entry_Abort) *step.Abort {
 	if m == nil {
 		return nil
 	}
-	return &step.Abort{Cause: step.Cause(m.Cause), Detail: m.Detail}
+	return &step.Abort{Cause: step.Cause(m.Cause), Stage: int(m.Stage), Detail: m.Detail}
 }
