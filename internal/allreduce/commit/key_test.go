@@ -25,7 +25,7 @@ func (w *world) key() uint64 {
 		p, s := &w.peers[i], &w.seats[i]
 		known, result := w.round.Anonymous(int(i))
 		reported[i] = averageOf(result.Digest)
-		own[i] = mix(maphash.Comparable(seed, known), uint64(p.faults)<<8|uint64(s.presence),
+		own[i] = mix(maphash.Comparable(seed, known), uint64(p.wanted)<<24|uint64(p.faults)<<8|uint64(s.presence),
 			w.schedule.place(i)<<32|w.planned.place(i)<<16|old.place(i)*pending,
 			flags(s.lagging, s.relieved, s.reported, s.owing, s.reduced, s.arrived, s.holds, p.result.exists(), p.disk.exists(),
 				s.lacked[0], s.lacked[1], s.copied[0], s.copied[1], s.copyLacked[0], s.copyLacked[1]))
@@ -58,10 +58,10 @@ func (l layout) place(i name) uint64 {
 
 // partsOf says how a schedule names a member, and which of its parts are with the owners and mirrors. Nobody else keeps any.
 func (w *world) partsOf(i name, s *schedule) uint64 {
-	parts := bit(s.dropped[i])<<2 | uint64(s.named[i])
+	parts := bit(s.dropped[i])<<3 | uint64(s.named[i])
 	for slice, servers := range s.layout {
 		for _, holder := range [...]name{servers.owner, servers.mirror} {
-			if parts <<= 2; holder != nobody {
+			if parts <<= 3; holder != nobody {
 				parts |= uint64(w.peers[holder].parts[slice][i])
 			}
 		}

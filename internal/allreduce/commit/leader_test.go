@@ -71,10 +71,14 @@ func (w *world) elect(planned layout) {
 func id(i int) uint64 { return uint64(i + 1) }
 
 func (h handIn) contribution() allreduce.Contribution {
-	if h == none {
+	switch h {
+	case none:
 		return allreduce.Contribution{}
+	case nothing:
+		return allreduce.Contribution{HandIn: allreduce.NoData}
+	default:
+		return allreduce.Contribution{HandIn: allreduce.NoData + uint64(h), Weight: 1}
 	}
-	return allreduce.Contribution{HandIn: allreduce.NoData + uint64(h), Weight: 1}
 }
 
 // tag is worked out as a peer does, from the parts that it has added up.
@@ -86,7 +90,7 @@ func (a average) tag() uint64 {
 	return known.Load()
 }
 
-var tags [256][3][3][3][3][1 << (size + 2)]atomic.Uint64
+var tags [256][handIns][handIns][handIns][handIns][1 << (size + 2)]atomic.Uint64
 
 func (a average) hash() uint64 {
 	group, stage := allreduce.NewTag(plan, step, uint32(a.attempt)), allreduce.NewTag(plan, step, uint32(a.attempt))
@@ -121,6 +125,9 @@ func (w *world) takesPart(i name) bool {
 }
 
 func (w *world) known(i name) handIn {
+	if w.round.Peer(int(i)).Contribution().HandIn == allreduce.NoData {
+		return nothing
+	}
 	return handIn(max(w.round.Peer(int(i)).Contribution().HandIn, allreduce.NoData) - allreduce.NoData)
 }
 
@@ -147,7 +154,7 @@ func (w *world) notice(i name) {
 			w.round.Start(origin)
 		}
 	}
-	if h == second && w.known(i) != h {
+	if h == second && w.known(i) != h && w.known(i) != nothing {
 		w.seats[i].presence = commit.Gone
 		if w.round.Reject(int(i), h.contribution()) {
 			w.breaks("%v is dropped for a hand-in that is not in the round", i)
@@ -211,7 +218,8 @@ func (w *world) holdings(i name) commit.Report {
 	p := &w.peers[i]
 	for slice, s := range w.schedule.layout {
 		for _, from := range seated {
-			has := w.schedule.dropped[from] || p.result.isWhole() || p.parts[slice][from] != none || (from == i && w.known(i) == p.handIn())
+			hasOwn := from == i && (w.known(i) == p.handIn() || (w.known(i) >= folded && !p.has(restarted)))
+			has := !w.schedule.awaits(from) || p.result.isWhole() || p.parts[slice][from] != none || hasOwn
 			parts |= bit(i == s.owner && !has) << from
 			told |= bit(i == s.mirror && w.isCopied(from)) << from
 			copies |= bit(i == s.mirror && !has && (from == s.owner || w.isCopied(from))) << from
@@ -370,7 +378,7 @@ func (w *world) announce() {
 	w.mustRetry, w.changed, w.schedule = false, false, schedule{attempt: uint8(w.round.Attempt()), layout: w.planned, codings: w.codings}
 	for _, i := range everybody {
 		if w.hostile {
-			w.peers[i] = peer{faults: w.peers[i].faults} // nothing is owed, and it may all arrive again at once
+			w.peers[i] = peer{faults: w.peers[i].faults, wanted: w.peers[i].wanted} // nothing is owed, and it may all arrive again at once
 		}
 		s := &w.seats[i]
 		s.reported, s.lacked, s.copied, s.copyLacked = false, [mostSlices]bool{}, [mostSlices]bool{}, [mostSlices]bool{}

@@ -43,6 +43,9 @@ func (w *world) checkDecision(d commit.Decision) {
 				w.breaks("the commit names %v, which has not handed in", i)
 			}
 			named.coarse[i] = w.codings.coarse[i]
+			if wanted := w.peers[i].wanted; wanted != none && wanted != named.of[i] {
+				w.breaks("the commit names a hand-in of %v that its step has replaced", i)
+			}
 			if w.isBarred(i) {
 				w.breaks("the commit names %v, in spite of a finding against it", i)
 			}
@@ -97,7 +100,7 @@ func (w *world) judge(i name, lacking bool) verdict {
 		return verdict{}
 	}
 	holds := func(j name) bool { return w.seats[j].holds && !w.isGone(j) }
-	wanted := w.known(i) == none || (lacking && w.count(holds) < max(1, min(3, w.count(w.mayReceive))))
+	wanted := w.known(i) == none || (lacking && w.known(i) != nothing && w.count(holds) < max(1, min(3, w.count(w.mayReceive))))
 	return verdict{
 		member: true, mustGo: wanted && w.isLate(i), mayGo: wanted && (w.isLate(i) || w.isGone(i)),
 		cannotKeep: !w.mayKeep(i) && w.copiesNeeded() < 3,

@@ -31,6 +31,8 @@ type scope struct {
 	targeted bool
 	// refines has a bound on the noise change them instead, however far the round has come.
 	refines bool
+	// repairs has a pipeline's step replace hand-ins. Each time counts as a proposal.
+	repairs bool
 	// everyDueTime keeps a hostile world from jumping over the times between the deadline and the last retry.
 	everyDueTime bool
 	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
@@ -62,6 +64,7 @@ var quickScopes = []scope{
 	{name: "fair, one fault", begins: plain, mostFaults: 1, findings: true},
 	{name: "hostile, a target, no fault, one proposal", hostile: true, targeted: true, begins: plain, mostProposals: 1},
 	{name: "fair, a bound on the noise, no fault, one refinement", targeted: true, refines: true, begins: plain, mostProposals: 1},
+	{name: "fair, no fault, one repair", repairs: true, begins: plain, mostProposals: 1},
 }
 
 var largeScopes = []scope{
@@ -77,6 +80,12 @@ var largeScopes = []scope{
 	{name: "fair, a target, one fault", targeted: true, begins: plain, mostFaults: 1},
 	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
 	{name: "hostile, a bound on the noise, one fault, one refinement", hostile: true, targeted: true, refines: true, begins: plain, mostFaults: 1, mostProposals: 1},
+	{name: "hostile, no fault, two repairs or proposals", hostile: true, repairs: true, begins: plain, mostProposals: 2, everyDueTime: true},
+	{name: "fair, no fault, two repairs, batched", repairs: true, begins: plain, mostProposals: 2, batches: true},
+	{name: "fair, one fault, one repair", repairs: true, begins: plain, mostFaults: 1, mostProposals: 1},
+	{name: "hostile, one fault, one repair or proposal", hostile: true, repairs: true, begins: plain, mostFaults: 1, mostProposals: 1},
+	{name: "fair with mirrors, one fault, one repair", repairs: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
+	{name: "fair, a bound on the noise, two repairs or refinements", targeted: true, refines: true, repairs: true, begins: plain, mostProposals: 2},
 	{name: "fair, two faults", begins: plain, mostFaults: 2},
 	{name: "hostile, two slices, no fault, one proposal", hostile: true, begins: twoPlain, mostProposals: 1},
 	{name: "fair, two slices with mirrors, one fault", begins: twoMirrored, mostFaults: 1, findings: true},

@@ -77,4 +77,5 @@ func (w *world) succeed() {
 	}
 	w.announce()
 	w.screen()
+	w.followStep()
 }

@@ -43,13 +43,17 @@ func (n name) String() string {
 	return string(rune('A' + n))
 }
 
-// A handIn is a peer's first contribution, or the one that it makes after a restart.
+// A handIn is a peer's first contribution, or the one that it makes after a restart. In a pipeline it may also be
+// one with a further contribution folded in, or a weight of 0.
 type handIn uint8
 
 const (
 	none handIn = iota
 	first
 	second
+	folded
+	nothing
+	handIns
 )
 
 // An average is a result, named by what went into it. The zero value is no result.
@@ -117,6 +121,7 @@ type peer struct {
 	faults       faults
 	parts        [mostSlices][size]handIn // by slice and sender, as an owner or a mirror
 	result, disk average
+	wanted       handIn // by its step, in place of its own
 }
 
 func (p *peer) has(f faults) bool { return p.faults&f != 0 }
@@ -148,6 +153,9 @@ type schedule struct {
 	named   [size]handIn
 	codings
 }
+
+// awaits reports whether a peer's parts are to travel.
+func (s *schedule) awaits(i name) bool { return !s.dropped[i] && s.named[i] != nothing }
 
 // fits reports whether a peer that follows the schedule keeps a result.
 func (s *schedule) fits(a average) bool {
@@ -215,6 +223,7 @@ var events = []event{
 	{(*world).canSuspect, (*world).suspect},
 	{(*world).canPropose, (*world).propose},
 	{(*world).canRecode, (*world).recode},
+	{(*world).canRepair, (*world).repair},
 	{(*world).canTakeOver, (*world).takeOver},
 	{func(_ *world, i name) bool { return i == 0 }, func(*world, name) {}}, // only the leader's tick
 	{(*world).canWait, (*world).wait},
@@ -280,7 +289,7 @@ func (w *world) follow(i name) {
 // wants reports whether a peer waits for another's part.
 func (w *world) wants(i name, slice int, from name) bool {
 	s, p := w.schedule.layout[slice], &w.peers[i]
-	return i != from && !w.schedule.dropped[from] && p.parts[slice][from] == none && !p.result.isWhole() &&
+	return i != from && w.schedule.awaits(from) && p.parts[slice][from] == none && !p.result.isWhole() &&
 		(i == s.owner || (i == s.mirror && (from == s.owner || w.isCopied(from))))
 }
 
@@ -308,7 +317,12 @@ func (w *world) receivePart(i name, slice int, from name) {
 
 // partOf is of a peer's latest hand-in, unless the earlier one was still on its way.
 func (w *world) partOf(i name) handIn {
-	if named := w.schedule.named[i]; w.peers[i].has(restarted) && named != first && (named == second || w.toss()) {
+	named := w.schedule.named[i]
+	if named >= folded {
+		w.optional = w.optional || (named == folded && w.peers[i].has(restarted))
+		return named
+	}
+	if w.peers[i].has(restarted) && named != first && (named == second || w.toss()) {
 		w.say("%v uses its second hand-in", i)
 		return second
 	}
@@ -371,8 +385,8 @@ func (w *world) reduce(slice int) average {
 		if w.wants(owner, slice, from) {
 			w.receivePart(owner, slice, from)
 		}
-		if from == owner {
-			result.of[from] = w.partOf(owner)
+		if from == owner || (w.schedule.named[from] == nothing && !w.schedule.dropped[from]) {
+			result.of[from] = w.partOf(from)
 		} else if !w.schedule.dropped[from] {
 			result.of[from] = p.parts[slice][from]
 		}
@@ -497,7 +511,7 @@ func (w *world) forget() {
 		if w.hostile {
 			p.faults &^= returned | badMemory // they only excuse what a fair world must not do
 		}
-		if i != guest && w.faults == w.mostFaults && !p.has(restarted|invalid) {
+		if i != guest && w.faults == w.mostFaults && !p.has(restarted|invalid) && p.wanted == none {
 			w.schedule.named[i] = none
 		}
 	}
