@@ -34,6 +34,11 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
 	}
 	peer := newLine(conn)
+	if request.Contributes && !request.Idle {
+		beating, stop := context.WithCancel(ctx)
+		defer stop()
+		go peer.beat(beating)
+	}
 	if c.Device != nil && request.Op == OpPipeline {
 		defer peer.workAhead(c.Device, hangUp)()
 	}

@@ -2,6 +2,7 @@ package trainer
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"io"
 	"math"
@@ -16,6 +17,9 @@ type line struct {
 	read   func() *message
 	do     func(*message, Pass)
 	answer func(*message)
+
+	conn    net.Conn
+	writing sync.Mutex
 }
 
 // A message is a reply. If that is a task, it has its input, and later its answer.
@@ -32,7 +36,34 @@ var messages = sync.Pool{New: func() any { return new(message) }}
 
 func newLine(conn net.Conn) *line {
 	incoming := bufio.NewReader(conn)
-	return &line{read: func() *message { return readMessage(incoming) }, do: (*message).do, answer: func(m *message) { m.answer(conn) }}
+	l := &line{read: func() *message { return readMessage(incoming) }, do: (*message).do, conn: conn}
+	l.answer = func(m *message) {
+		m.head.Bytes = len(m.output)
+		l.write(m.head, m.output)
+		messages.Put(m)
+	}
+	return l
+}
+
+// write ignores errors, because a peer that refuses an answer says why in its next reply.
+func (l *line) write(head Answer, output []byte) {
+	header, _ := json.Marshal(head)
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	_, _ = (&net.Buffers{append(header, '\n'), output}).WriteTo(l.conn)
+}
+
+// beat says that the trainer is alive, until ctx ends.
+func (l *line) beat(ctx context.Context) {
+	ticker := time.NewTicker(AliveEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		l.write(Answer{Alive: true}, nil)
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
 }
 
 // next returns the next reply that is not a task, and does the tasks before it.
@@ -111,12 +142,4 @@ func (m *message) do(pass Pass) {
 	m.Task.Weightless = func() { m.head.Weightless = true }
 	m.Task.Code = func(tensors ...Coded) { m.head.Coded = slices.Clone(tensors) }
 	m.output = pass(m.Event, *m.Task, m.input)
-}
-
-// answer ignores errors, because a peer that refuses an answer says why in its next reply.
-func (m *message) answer(conn net.Conn) {
-	m.head.Bytes = len(m.output)
-	header, _ := json.Marshal(m.head)
-	_, _ = (&net.Buffers{append(header, '\n'), m.output}).WriteTo(conn)
-	messages.Put(m)
 }

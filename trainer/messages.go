@@ -416,8 +416,8 @@ type Tally struct {
 	OutputBytes uint64 `json:"output_bytes,omitempty"`
 	// Finished counts its backward passes, but for the lost. It is the weight to hand in.
 	Finished int `json:"finished"`
-	// Lost lists those that came to this peer and do not count here, because a peer with them was lost, or a trainer gave them up.
+	// Lost lists those that came to this peer and do not count here, because its trainer gave them up.
 	Lost []uint64 `json:"lost,omitempty"`
-	// Early says that this peer was let go before its stage, so as to upload while the others compute.
+	// Early is never set. Peers once were let go before their stage, where now each contributes as soon as it is done.
 	Early bool `json:"early,omitempty"`
 }

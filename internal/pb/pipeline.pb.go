@@ -936,154 +936,6 @@ func (x *Load) GetGuessed() bool {
 	return false
 }
 
-// A Note goes between neighbours. Each passing of a microbatch has a ticket, which the earlier stage issues.
-type Note struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Life  uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	// The life of the reader, if the writer has heard from it.
-	YourLife uint64 `protobuf:"fixed64,2,opt,name=your_life,json=yourLife,proto3" json:"your_life,omitempty"`
-	// Notes are numbered from 1, and echo the last number that was read.
-	Number uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Echo   uint32 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
-	// From the earlier stage: the tickets whose gradient it waits for. Any other up to the last issued is void.
-	Awaited []uint32 `protobuf:"varint,5,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
-	Issued  uint32   `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`
-	// From the later stage: the awaited tickets that have arrived, and those that will bring no gradient.
-	Arrived []uint32 `protobuf:"varint,7,rep,packed,name=arrived,proto3" json:"arrived,omitempty"`
-	// These have gone further, and will not be returned.
-	Kept []uint32 `protobuf:"varint,13,rep,packed,name=kept,proto3" json:"kept,omitempty"`
-	// Nothing came of these, so they may be sent elsewhere.
-	Returned []uint32 `protobuf:"varint,8,rep,packed,name=returned,proto3" json:"returned,omitempty"`
-	Lost     []uint32 `protobuf:"varint,9,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	Load     *Load    `protobuf:"bytes,10,opt,name=load,proto3" json:"load,omitempty"`
-	// The last activation or gradient that came from the reader, and how fast, in bytes a second.
-	TimedMicrobatch uint64  `protobuf:"varint,11,opt,name=timed_microbatch,json=timedMicrobatch,proto3" json:"timed_microbatch,omitempty"`
-	TimedRate       float32 `protobuf:"fixed32,12,opt,name=timed_rate,json=timedRate,proto3" json:"timed_rate,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Note) Reset() {
-	*x = Note{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Note) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Note) ProtoMessage() {}
-
-func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Note.ProtoReflect.Descriptor instead.
-func (*Note) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Note) GetLife() uint64 {
-	if x != nil {
-		return x.Life
-	}
-	return 0
-}
-
-func (x *Note) GetYourLife() uint64 {
-	if x != nil {
-		return x.YourLife
-	}
-	return 0
-}
-
-func (x *Note) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Note) GetEcho() uint32 {
-	if x != nil {
-		return x.Echo
-	}
-	return 0
-}
-
-func (x *Note) GetAwaited() []uint32 {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
-func (x *Note) GetIssued() uint32 {
-	if x != nil {
-		return x.Issued
-	}
-	return 0
-}
-
-func (x *Note) GetArrived() []uint32 {
-	if x != nil {
-		return x.Arrived
-	}
-	return nil
-}
-
-func (x *Note) GetKept() []uint32 {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
-}
-
-func (x *Note) GetReturned() []uint32 {
-	if x != nil {
-		return x.Returned
-	}
-	return nil
-}
-
-func (x *Note) GetLost() []uint32 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *Note) GetLoad() *Load {
-	if x != nil {
-		return x.Load
-	}
-	return nil
-}
-
-func (x *Note) GetTimedMicrobatch() uint64 {
-	if x != nil {
-		return x.TimedMicrobatch
-	}
-	return 0
-}
-
-func (x *Note) GetTimedRate() float32 {
-	if x != nil {
-		return x.TimedRate
-	}
-	return 0
-}
-
 type Course_Neighbour struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1101,7 +953,7 @@ type Course_Neighbour struct {
 
 func (x *Course_Neighbour) Reset() {
 	*x = Course_Neighbour{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +965,7 @@ func (x *Course_Neighbour) String() string {
 func (*Course_Neighbour) ProtoMessage() {}
 
 func (x *Course_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1027,7 @@ type Course_Deal struct {
 
 func (x *Course_Deal) Reset() {
 	*x = Course_Deal{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1039,7 @@ func (x *Course_Deal) String() string {
 func (*Course_Deal) ProtoMessage() {}
 
 func (x *Course_Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1083,7 @@ type Course_Repeat struct {
 
 func (x *Course_Repeat) Reset() {
 	*x = Course_Repeat{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1095,7 @@ func (x *Course_Repeat) String() string {
 func (*Course_Repeat) ProtoMessage() {}
 
 func (x *Course_Repeat) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1142,7 @@ type Shift_Sender struct {
 
 func (x *Shift_Sender) Reset() {
 	*x = Shift_Sender{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1154,7 @@ func (x *Shift_Sender) String() string {
 func (*Shift_Sender) ProtoMessage() {}
 
 func (x *Shift_Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,23 +1302,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x06queued\x18\x05 \x01(\rR\x06queued\x12\x12\n" +
 	"\x04down\x18\x06 \x01(\x02R\x04down\x12\x14\n" +
 	"\x05taken\x18\a \x01(\rR\x05taken\x12\x18\n" +
-	"\aguessed\x18\b \x01(\bR\aguessed\"\xe6\x02\n" +
-	"\x04Note\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
-	"\tyour_life\x18\x02 \x01(\x06R\byourLife\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\rR\x06number\x12\x12\n" +
-	"\x04echo\x18\x04 \x01(\rR\x04echo\x12\x18\n" +
-	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x16\n" +
-	"\x06issued\x18\x06 \x01(\rR\x06issued\x12\x18\n" +
-	"\aarrived\x18\a \x03(\rR\aarrived\x12\x12\n" +
-	"\x04kept\x18\r \x03(\rR\x04kept\x12\x1a\n" +
-	"\breturned\x18\b \x03(\rR\breturned\x12\x12\n" +
-	"\x04lost\x18\t \x03(\rR\x04lost\x12'\n" +
-	"\x04load\x18\n" +
-	" \x01(\v2\x13.swarmweave.v1.LoadR\x04load\x12)\n" +
-	"\x10timed_microbatch\x18\v \x01(\x04R\x0ftimedMicrobatch\x12\x1d\n" +
-	"\n" +
-	"timed_rate\x18\f \x01(\x02R\ttimedRateB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\aguessed\x18\b \x01(\bR\aguessedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_pipeline_proto_rawDescOnce sync.Once
@@ -1480,7 +1316,7 @@ func file_swarmweave_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_pipeline_proto_rawDescData
 }
 
-var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Pipeline)(nil),         // 0: swarmweave.v1.Pipeline
 	(*Course)(nil),           // 1: swarmweave.v1.Course
@@ -1488,34 +1324,32 @@ var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Sum)(nil),              // 3: swarmweave.v1.Sum
 	(*Census)(nil),           // 4: swarmweave.v1.Census
 	(*Load)(nil),             // 5: swarmweave.v1.Load
-	(*Note)(nil),             // 6: swarmweave.v1.Note
-	(*Course_Neighbour)(nil), // 7: swarmweave.v1.Course.Neighbour
-	(*Course_Deal)(nil),      // 8: swarmweave.v1.Course.Deal
-	(*Course_Repeat)(nil),    // 9: swarmweave.v1.Course.Repeat
-	nil,                      // 10: swarmweave.v1.Course.LivesEntry
-	(*Shift_Sender)(nil),     // 11: swarmweave.v1.Shift.Sender
-	(*Sketch)(nil),           // 12: swarmweave.v1.Sketch
-	(*Sighting)(nil),         // 13: swarmweave.v1.Sighting
+	(*Course_Neighbour)(nil), // 6: swarmweave.v1.Course.Neighbour
+	(*Course_Deal)(nil),      // 7: swarmweave.v1.Course.Deal
+	(*Course_Repeat)(nil),    // 8: swarmweave.v1.Course.Repeat
+	nil,                      // 9: swarmweave.v1.Course.LivesEntry
+	(*Shift_Sender)(nil),     // 10: swarmweave.v1.Shift.Sender
+	(*Sketch)(nil),           // 11: swarmweave.v1.Sketch
+	(*Sighting)(nil),         // 12: swarmweave.v1.Sighting
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	0,  // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
-	7,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
-	7,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
-	8,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
-	10, // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
-	9,  // 5: swarmweave.v1.Course.repeats:type_name -> swarmweave.v1.Course.Repeat
+	6,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
+	6,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
+	7,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
+	9,  // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
+	8,  // 5: swarmweave.v1.Course.repeats:type_name -> swarmweave.v1.Course.Repeat
 	5,  // 6: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
-	11, // 7: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
-	12, // 8: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
-	13, // 9: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
+	10, // 7: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
+	11, // 8: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 9: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
 	4,  // 10: swarmweave.v1.Shift.census:type_name -> swarmweave.v1.Census
 	3,  // 11: swarmweave.v1.Shift.sum:type_name -> swarmweave.v1.Sum
-	5,  // 12: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -1532,7 +1366,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_pipeline_proto_rawDesc), len(file_swarmweave_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1280,6 +1280,103 @@ func (x *ParcelRequest) GetGradients() []*ParcelRequest_Gradient {
 	return nil
 }
 
+// A Note goes from a worker to a neighbour, with each request and at a steady beat. Any may be lost.
+type Note struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A worker numbers all its notes from 1. Each echoes the last number that it has read from this neighbour.
+	Number   uint64           `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Echo     uint64           `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	Requests []*ParcelRequest `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	// All of those were made before. They are not to be answered if the parcel may still be on its way.
+	Repeats bool `protobuf:"varint,4,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// The writer's downlink, in bytes a second.
+	Down float32 `protobuf:"fixed32,5,opt,name=down,proto3" json:"down,omitempty"`
+	// The serial of the last parcel that came from the reader, and how fast, in bytes a second.
+	TimedParcel   uint32  `protobuf:"varint,6,opt,name=timed_parcel,json=timedParcel,proto3" json:"timed_parcel,omitempty"`
+	TimedRate     float32 `protobuf:"fixed32,7,opt,name=timed_rate,json=timedRate,proto3" json:"timed_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Note) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Note) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Note) GetRequests() []*ParcelRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *Note) GetRepeats() bool {
+	if x != nil {
+		return x.Repeats
+	}
+	return false
+}
+
+func (x *Note) GetDown() float32 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
+}
+
+func (x *Note) GetTimedParcel() uint32 {
+	if x != nil {
+		return x.TimedParcel
+	}
+	return 0
+}
+
+func (x *Note) GetTimedRate() float32 {
+	if x != nil {
+		return x.TimedRate
+	}
+	return 0
+}
+
 // A ParcelHead is all of an activation or a gradient but its values.
 type ParcelHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1296,7 +1393,7 @@ type ParcelHead struct {
 
 func (x *ParcelHead) Reset() {
 	*x = ParcelHead{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1405,7 @@ func (x *ParcelHead) String() string {
 func (*ParcelHead) ProtoMessage() {}
 
 func (x *ParcelHead) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1418,7 @@ func (x *ParcelHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelHead.ProtoReflect.Descriptor instead.
 func (*ParcelHead) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ParcelHead) GetRoute() *Route {
@@ -1370,7 +1467,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1479,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1492,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetNumber() uint64 {
@@ -1426,7 +1523,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1535,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1548,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Repair) GetId() uint64 {
@@ -1495,7 +1592,7 @@ type Assignment_Link struct {
 
 func (x *Assignment_Link) Reset() {
 	*x = Assignment_Link{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1604,7 @@ func (x *Assignment_Link) String() string {
 func (*Assignment_Link) ProtoMessage() {}
 
 func (x *Assignment_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1658,7 @@ type ParcelRequest_Gradient struct {
 
 func (x *ParcelRequest_Gradient) Reset() {
 	*x = ParcelRequest_Gradient{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1670,7 @@ func (x *ParcelRequest_Gradient) String() string {
 func (*ParcelRequest_Gradient) ProtoMessage() {}
 
 func (x *ParcelRequest_Gradient) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1711,7 @@ type Entry_Seating struct {
 
 func (x *Entry_Seating) Reset() {
 	*x = Entry_Seating{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1723,7 @@ func (x *Entry_Seating) String() string {
 func (*Entry_Seating) ProtoMessage() {}
 
 func (x *Entry_Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1736,7 @@ func (x *Entry_Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Seating.ProtoReflect.Descriptor instead.
 func (*Entry_Seating) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14, 0}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Entry_Seating) GetId() uint64 {
@@ -1678,7 +1775,7 @@ type Entry_Fence struct {
 
 func (x *Entry_Fence) Reset() {
 	*x = Entry_Fence{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1787,7 @@ func (x *Entry_Fence) String() string {
 func (*Entry_Fence) ProtoMessage() {}
 
 func (x *Entry_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1800,7 @@ func (x *Entry_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Fence.ProtoReflect.Descriptor instead.
 func (*Entry_Fence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14, 1}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *Entry_Fence) GetSeat() uint32 {
@@ -1759,7 +1856,7 @@ type Entry_Abort struct {
 
 func (x *Entry_Abort) Reset() {
 	*x = Entry_Abort{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1868,7 @@ func (x *Entry_Abort) String() string {
 func (*Entry_Abort) ProtoMessage() {}
 
 func (x *Entry_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1881,7 @@ func (x *Entry_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abort.ProtoReflect.Descriptor instead.
 func (*Entry_Abort) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14, 2}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 2}
 }
 
 func (x *Entry_Abort) GetCause() string {
@@ -1828,7 +1925,7 @@ type Entry_Record struct {
 
 func (x *Entry_Record) Reset() {
 	*x = Entry_Record{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1937,7 @@ func (x *Entry_Record) String() string {
 func (*Entry_Record) ProtoMessage() {}
 
 func (x *Entry_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1950,7 @@ func (x *Entry_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Record.ProtoReflect.Descriptor instead.
 func (*Entry_Record) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14, 3}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 3}
 }
 
 func (x *Entry_Record) GetKey() *StepKey {
@@ -2044,7 +2141,16 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\tgradients\x18\x04 \x03(\v2%.swarmweave.v1.ParcelRequest.GradientR\tgradients\x1aJ\n" +
 	"\bGradient\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12*\n" +
-	"\x05trace\x18\x02 \x01(\v2\x14.swarmweave.v1.TraceR\x05trace\"\xac\x01\n" +
+	"\x05trace\x18\x02 \x01(\v2\x14.swarmweave.v1.TraceR\x05trace\"\xdc\x01\n" +
+	"\x04Note\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04echo\x18\x02 \x01(\x04R\x04echo\x128\n" +
+	"\brequests\x18\x03 \x03(\v2\x1c.swarmweave.v1.ParcelRequestR\brequests\x12\x18\n" +
+	"\arepeats\x18\x04 \x01(\bR\arepeats\x12\x12\n" +
+	"\x04down\x18\x05 \x01(\x02R\x04down\x12!\n" +
+	"\ftimed_parcel\x18\x06 \x01(\rR\vtimedParcel\x12\x1d\n" +
+	"\n" +
+	"timed_rate\x18\a \x01(\x02R\ttimedRate\"\xac\x01\n" +
 	"\n" +
 	"ParcelHead\x12*\n" +
 	"\x05route\x18\x01 \x01(\v2\x14.swarmweave.v1.RouteR\x05route\x12\x12\n" +
@@ -2108,7 +2214,7 @@ func file_swarmweave_v1_step_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_step_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_swarmweave_v1_step_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_swarmweave_v1_step_proto_goTypes = []any{
 	(Fault)(0),                     // 0: swarmweave.v1.Fault
 	(*StepKey)(nil),                // 1: swarmweave.v1.StepKey
@@ -2124,58 +2230,60 @@ var file_swarmweave_v1_step_proto_goTypes = []any{
 	(*Route)(nil),                  // 11: swarmweave.v1.Route
 	(*Trace)(nil),                  // 12: swarmweave.v1.Trace
 	(*ParcelRequest)(nil),          // 13: swarmweave.v1.ParcelRequest
-	(*ParcelHead)(nil),             // 14: swarmweave.v1.ParcelHead
-	(*Entry)(nil),                  // 15: swarmweave.v1.Entry
-	(*Repair)(nil),                 // 16: swarmweave.v1.Repair
-	(*Assignment_Link)(nil),        // 17: swarmweave.v1.Assignment.Link
-	(*ParcelRequest_Gradient)(nil), // 18: swarmweave.v1.ParcelRequest.Gradient
-	(*Entry_Seating)(nil),          // 19: swarmweave.v1.Entry.Seating
-	(*Entry_Fence)(nil),            // 20: swarmweave.v1.Entry.Fence
-	(*Entry_Abort)(nil),            // 21: swarmweave.v1.Entry.Abort
-	(*Entry_Record)(nil),           // 22: swarmweave.v1.Entry.Record
-	(*Pipeline)(nil),               // 23: swarmweave.v1.Pipeline
-	(*Sketch)(nil),                 // 24: swarmweave.v1.Sketch
-	(*Sighting)(nil),               // 25: swarmweave.v1.Sighting
+	(*Note)(nil),                   // 14: swarmweave.v1.Note
+	(*ParcelHead)(nil),             // 15: swarmweave.v1.ParcelHead
+	(*Entry)(nil),                  // 16: swarmweave.v1.Entry
+	(*Repair)(nil),                 // 17: swarmweave.v1.Repair
+	(*Assignment_Link)(nil),        // 18: swarmweave.v1.Assignment.Link
+	(*ParcelRequest_Gradient)(nil), // 19: swarmweave.v1.ParcelRequest.Gradient
+	(*Entry_Seating)(nil),          // 20: swarmweave.v1.Entry.Seating
+	(*Entry_Fence)(nil),            // 21: swarmweave.v1.Entry.Fence
+	(*Entry_Abort)(nil),            // 22: swarmweave.v1.Entry.Abort
+	(*Entry_Record)(nil),           // 23: swarmweave.v1.Entry.Record
+	(*Pipeline)(nil),               // 24: swarmweave.v1.Pipeline
+	(*Sketch)(nil),                 // 25: swarmweave.v1.Sketch
+	(*Sighting)(nil),               // 26: swarmweave.v1.Sighting
 }
 var file_swarmweave_v1_step_proto_depIdxs = []int32{
 	4,  // 0: swarmweave.v1.WorkOrder.steps:type_name -> swarmweave.v1.Assignment
 	5,  // 1: swarmweave.v1.WorkOrder.neighbours:type_name -> swarmweave.v1.Neighbour
-	23, // 2: swarmweave.v1.WorkOrder.pipeline:type_name -> swarmweave.v1.Pipeline
+	24, // 2: swarmweave.v1.WorkOrder.pipeline:type_name -> swarmweave.v1.Pipeline
 	1,  // 3: swarmweave.v1.Assignment.key:type_name -> swarmweave.v1.StepKey
 	2,  // 4: swarmweave.v1.Assignment.shape:type_name -> swarmweave.v1.StepShape
-	17, // 5: swarmweave.v1.Assignment.before:type_name -> swarmweave.v1.Assignment.Link
-	17, // 6: swarmweave.v1.Assignment.after:type_name -> swarmweave.v1.Assignment.Link
-	23, // 7: swarmweave.v1.Assignment.pipeline:type_name -> swarmweave.v1.Pipeline
+	18, // 5: swarmweave.v1.Assignment.before:type_name -> swarmweave.v1.Assignment.Link
+	18, // 6: swarmweave.v1.Assignment.after:type_name -> swarmweave.v1.Assignment.Link
+	24, // 7: swarmweave.v1.Assignment.pipeline:type_name -> swarmweave.v1.Pipeline
 	9,  // 8: swarmweave.v1.WorkReport.steps:type_name -> swarmweave.v1.SeatAccount
 	7,  // 9: swarmweave.v1.WorkReport.asks:type_name -> swarmweave.v1.Ask
-	24, // 10: swarmweave.v1.Ask.sketch:type_name -> swarmweave.v1.Sketch
+	25, // 10: swarmweave.v1.Ask.sketch:type_name -> swarmweave.v1.Sketch
 	1,  // 11: swarmweave.v1.SeatAccount.key:type_name -> swarmweave.v1.StepKey
 	8,  // 12: swarmweave.v1.SeatAccount.contributions:type_name -> swarmweave.v1.Contribution
 	10, // 13: swarmweave.v1.SeatAccount.rejected:type_name -> swarmweave.v1.Share
-	25, // 14: swarmweave.v1.SeatAccount.sightings:type_name -> swarmweave.v1.Sighting
+	26, // 14: swarmweave.v1.SeatAccount.sightings:type_name -> swarmweave.v1.Sighting
 	1,  // 15: swarmweave.v1.Route.key:type_name -> swarmweave.v1.StepKey
 	11, // 16: swarmweave.v1.ParcelRequest.route:type_name -> swarmweave.v1.Route
-	18, // 17: swarmweave.v1.ParcelRequest.gradients:type_name -> swarmweave.v1.ParcelRequest.Gradient
-	11, // 18: swarmweave.v1.ParcelHead.route:type_name -> swarmweave.v1.Route
-	12, // 19: swarmweave.v1.ParcelHead.trace:type_name -> swarmweave.v1.Trace
-	22, // 20: swarmweave.v1.Entry.records:type_name -> swarmweave.v1.Entry.Record
-	0,  // 21: swarmweave.v1.Repair.fault:type_name -> swarmweave.v1.Fault
-	12, // 22: swarmweave.v1.ParcelRequest.Gradient.trace:type_name -> swarmweave.v1.Trace
-	0,  // 23: swarmweave.v1.Entry.Fence.fault:type_name -> swarmweave.v1.Fault
-	8,  // 24: swarmweave.v1.Entry.Fence.spared:type_name -> swarmweave.v1.Contribution
-	1,  // 25: swarmweave.v1.Entry.Record.key:type_name -> swarmweave.v1.StepKey
-	2,  // 26: swarmweave.v1.Entry.Record.shape:type_name -> swarmweave.v1.StepShape
-	19, // 27: swarmweave.v1.Entry.Record.seats:type_name -> swarmweave.v1.Entry.Seating
-	20, // 28: swarmweave.v1.Entry.Record.fences:type_name -> swarmweave.v1.Entry.Fence
-	10, // 29: swarmweave.v1.Entry.Record.yields:type_name -> swarmweave.v1.Share
-	10, // 30: swarmweave.v1.Entry.Record.grants:type_name -> swarmweave.v1.Share
-	21, // 31: swarmweave.v1.Entry.Record.abort:type_name -> swarmweave.v1.Entry.Abort
-	21, // 32: swarmweave.v1.Entry.Record.doom:type_name -> swarmweave.v1.Entry.Abort
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 17: swarmweave.v1.ParcelRequest.gradients:type_name -> swarmweave.v1.ParcelRequest.Gradient
+	13, // 18: swarmweave.v1.Note.requests:type_name -> swarmweave.v1.ParcelRequest
+	11, // 19: swarmweave.v1.ParcelHead.route:type_name -> swarmweave.v1.Route
+	12, // 20: swarmweave.v1.ParcelHead.trace:type_name -> swarmweave.v1.Trace
+	23, // 21: swarmweave.v1.Entry.records:type_name -> swarmweave.v1.Entry.Record
+	0,  // 22: swarmweave.v1.Repair.fault:type_name -> swarmweave.v1.Fault
+	12, // 23: swarmweave.v1.ParcelRequest.Gradient.trace:type_name -> swarmweave.v1.Trace
+	0,  // 24: swarmweave.v1.Entry.Fence.fault:type_name -> swarmweave.v1.Fault
+	8,  // 25: swarmweave.v1.Entry.Fence.spared:type_name -> swarmweave.v1.Contribution
+	1,  // 26: swarmweave.v1.Entry.Record.key:type_name -> swarmweave.v1.StepKey
+	2,  // 27: swarmweave.v1.Entry.Record.shape:type_name -> swarmweave.v1.StepShape
+	20, // 28: swarmweave.v1.Entry.Record.seats:type_name -> swarmweave.v1.Entry.Seating
+	21, // 29: swarmweave.v1.Entry.Record.fences:type_name -> swarmweave.v1.Entry.Fence
+	10, // 30: swarmweave.v1.Entry.Record.yields:type_name -> swarmweave.v1.Share
+	10, // 31: swarmweave.v1.Entry.Record.grants:type_name -> swarmweave.v1.Share
+	22, // 32: swarmweave.v1.Entry.Record.abort:type_name -> swarmweave.v1.Entry.Abort
+	22, // 33: swarmweave.v1.Entry.Record.doom:type_name -> swarmweave.v1.Entry.Abort
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_step_proto_init() }
@@ -2193,7 +2301,7 @@ func file_swarmweave_v1_step_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_step_proto_rawDesc), len(file_swarmweave_v1_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 		defer held.attend(request)()
 		err = checkRequest(request)
 	}
-	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: from.Tell, conn: conn, began: time.Now()}
+	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: from.Tell, conn: conn, rest: from.Rest(), began: time.Now()}
 	if err == nil && p.archivist != nil && !p.archivist.passesOn(c) {
 		c.conclude(p.archivist.answer(c))
 		return
@@ -114,13 +114,16 @@ func checkRequest(r trainer.Request) error {
 		if r.State == nil {
 			return errors.New("a save must say which state it is")
 		}
-	case trainer.OpAverage, trainer.OpPipeline, trainer.OpResult:
+	case trainer.OpAverage, trainer.OpContribute, trainer.OpPipeline, trainer.OpResult:
 		isAhead := r.Op == trainer.OpPipeline && r.State != nil && r.State.Step+2 == r.Step
 		if r.Op != trainer.OpResult && r.State != nil && r.State.Step+1 != r.Step && !isAhead {
 			return fmt.Errorf("step %d cannot be computed on the state after step %d: catch up first", r.Step, r.State.Step)
 		}
 		if r.Step == 0 {
 			return errors.New("steps count from 1")
+		}
+		if r.Op == trainer.OpContribute && r.Serial == 0 {
+			return errors.New("a contribution must have the serial of the event that has asked for it")
 		}
 	default:
 		return fmt.Errorf("there is no op %q", r.Op)

@@ -21,7 +21,7 @@ func (c *call) handIn(asked core.Inspect) error {
 	c.tell(func(time.Time) { c.held.trimDecoded(asked.Layout, decodedResults) })
 	file, input, refusal := c.inspect(asked)
 	if refusal == nil {
-		c.fileNames(input.HandIn)
+		c.fileNames(input.HandIn, asked.Inspector.Folds())
 	}
 	gone := c.checkCaller()
 	c.tell(func(now time.Time) {
@@ -30,7 +30,7 @@ func (c *call) handIn(asked core.Inspect) error {
 			return
 		}
 		if isTaken := c.flow.Offer(now, input, refusal); isTaken && file != nil {
-			c.inputs[c.Step], file = file, nil
+			c.inputs[c.Step], file = append(c.inputs[c.Step], file), nil
 		}
 	})
 	if file != nil {

@@ -58,7 +58,7 @@ func TestAllStagesShareTheMemoryForPartsAndForEarlyFrames(t *testing.T) {
 }
 
 func TestAllThatAPeerHoldsForOthersHasOneBudget(t *testing.T) {
-	const budgetBytes, chunks, activationBytes, senders = 32 << 20, 4096, 256 << 10, 6
+	const budgetBytes, chunks, senders = 32 << 20, 4096, 6
 	results, _, err := resultstore.Open(t.TempDir())
 	testkit.Check(t, err)
 	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), MemoryBytes: budgetBytes}, fuzzedCredentials, results, 0)
@@ -69,7 +69,6 @@ func TestAllThatAPeerHoldsForOthersHasOneBudget(t *testing.T) {
 	}
 	schedule.Seats = append(schedule.Seats, &pb.Seat{Id: me})
 	p.member.Follow(now, schedule)
-	p.core.Station.Follow(now, &pb.Course{Plan: 1, Step: 1, Stages: 2, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes}})
 	before, last := liveBytes(), int64(0)
 	for _, kind := range []wire.Kind{wire.Part, wire.Kept, wire.Result, wire.Activation} {
 		for i := range uint32(chunks) {

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -29,6 +30,7 @@ type call struct {
 	ctx         context.Context
 	emit        func(trainer.Reply)
 	conn        net.Conn
+	rest        io.Reader // what follows the request there
 	began       time.Time
 
 	flow     *core.Call            // once it is driven. The lock guards it.
@@ -46,7 +48,7 @@ func (c *call) request() core.Request {
 	return core.Request{
 		Op: c.Op, Step: c.Step, Trainer: replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last},
 		Stage: c.Stage, NamesHistory: c.History != "", Weight: c.Weight, Loss: c.Loss, LearningRateFactor: c.LearningRateFactor,
-		Idle: c.Idle, Repeats: c.Repeats, Trainers: int(c.Trainers),
+		Idle: c.Idle, Repeats: c.Repeats, Contributes: c.Contributes, Serial: c.Serial, Trainers: int(c.Trainers),
 	}
 }
 
@@ -116,6 +118,10 @@ func (c *call) do(action core.Action, changed <-chan struct{}) error {
 	case core.Wait:
 		return c.wait(changed)
 	case core.Notify:
+		if action.Event == trainer.EventContribute {
+			c.bench.askFor(action)
+			break
+		}
 		c.emit(trainer.Reply{Event: action.Event, Notice: action.Notice, HandIn: nameOf(action.HandIn), Given: nameOf(action.Given)})
 	case core.CheckHistory:
 		c.Stage = &action.Stage

@@ -111,7 +111,7 @@ func (c *call) keepDecoded(file scratch, receipt *pb.Receipt) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.held.trimDecoded(allreduce.LayoutOf(receipt, vector.ChunkValues), decodedResults-1)
-	c.held.decoded = append(c.held.decoded, decodedResult{file, receipt.Step, c.Op != trainer.OpResult})
+	c.held.decoded = append(c.held.decoded, decodedResult{file, receipt.Step, c.Op != trainer.OpResult || c.State != nil})
 	return file.Name(), nil
 }
 

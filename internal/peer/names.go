@@ -2,20 +2,28 @@ package peer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 // fileNames notes what the trainer calls the inputs of a hand-in, before that can count. So neither a call that is cut
 // short nor a restart hides whose values a receipt has.
-func (c *call) fileNames(handIn uint64) {
+func (c *call) fileNames(handIn uint64, folds bool) {
 	const mostNamed = 64
-	if len(c.Names) == 0 {
+	var stands uint64
+	c.tell(func(time.Time) { stands = c.member.HandedIn(c.Step) })
+	names := c.Names
+	if folds { // so it has those of the last one too
+		names = slices.Concat(c.namesIn(stands), names)
+	}
+	if len(names) == 0 {
 		return
 	}
 	c.mu.Lock()
-	if d, stands := &c.dossier, c.member.HandedIn(c.Step); stands == 0 || stands == handIn {
-		d.named = append(d.named, &pb.Dossier_Input{Step: c.Step, HandIn: handIn, Names: c.Names})
+	if d, stands := &c.dossier, c.member.HandedIn(c.Step); stands == 0 || stands == handIn || c.Op == trainer.OpContribute {
+		d.named = append(d.named, &pb.Dossier_Input{Step: c.Step, HandIn: handIn, Names: names})
 		if len(d.named) > mostNamed {
 			d.named = withoutOne(d.named)
 		}

@@ -46,16 +46,19 @@ type answer struct {
 }
 
 // readAnswer reads the trainer's next answer, and begins to code its output. An error means that the trainer has hung up.
+// There is none if the line only says that the trainer is alive.
 func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err error) {
 	line, err := lines.ReadSlice('\n')
 	if err != nil {
 		return nil, err
 	}
-	w.mu.Lock()
-	usualBytes := w.core.Station.Course().GetPipeline().RoomBytes()
-	w.mu.Unlock()
 	var head trainer.Answer
-	err = json.Unmarshal(line, &head)
+	if err = json.Unmarshal(line, &head); err == nil && head.Alive {
+		return nil, nil
+	}
+	w.mu.Lock()
+	usualBytes := w.core.Station.Pipeline().RoomBytes()
+	w.mu.Unlock()
 	a, mostBytes := answer{Answer: core.Answer{Answer: head, At: time.Now()}}, usualBytes
 	if len(head.Coded) > 0 {
 		mostBytes = activation.MostPlainBytes(usualBytes)

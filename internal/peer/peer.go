@@ -105,11 +105,11 @@ type Peer struct {
 	changed chan struct{}  // closed and replaced when a trainer's call may have news
 	reporter
 
-	proof     []byte               // a coordinator's seal on the core's address
-	detour    string               // the way to the peer if there is no address, once that is known
-	addresses map[uint64]string    // of peers seen in schedules
-	fetching  map[uint64]time.Time // the holders that were asked for a result, and when last
-	inputs    map[uint64]*os.File  // by step
+	proof     []byte                // a coordinator's seal on the core's address
+	detour    string                // the way to the peer if there is no address, once that is known
+	addresses map[uint64]string     // of peers seen in schedules
+	fetching  map[uint64]time.Time  // the holders that were asked for a result, and when last
+	inputs    map[uint64][]*os.File // by step
 	state     *holdings
 	dossier   dossier
 }
@@ -155,7 +155,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 		config: config, log: config.Log, credentials: credentials, port: port, results: results,
 		pumpBell: bell(), reportBell: bell(), clockBell: bell(), movedBell: bell(), taskBells: [...]chan struct{}{bell(), bell()},
 		changed: make(chan struct{}), unfit: make(chan error, 1),
-		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, inputs: map[uint64]*os.File{},
+		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, inputs: map[uint64][]*os.File{},
 	}
 	memory := budget.New(cmp.Or(config.MemoryBytes, budget.DefaultBytes))
 	p.makeCore(wrapped{storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)}, p})

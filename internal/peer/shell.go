@@ -80,9 +80,11 @@ func (p shell) Followed(*allreduce.Schedule) {
 	for _, seat := range s.Listed() {
 		p.addresses[seat.Id] = seat.Address
 	}
-	for step, input := range p.inputs {
+	for step, inputs := range p.inputs {
 		if step < s.Step {
-			go input.Close() // the last close of a large file is slow
+			for _, input := range inputs {
+				go input.Close() // the last close of a large file is slow
+			}
 			delete(p.inputs, step)
 		}
 	}

@@ -55,15 +55,19 @@ func (c *call) work(hangUp context.CancelFunc) (trainer.Reply, error) {
 	if len(tally.Lost) > 0 {
 		c.log.Info("microbatches were lost", "step", c.Step, "finished", tally.Finished, "lost", len(tally.Lost))
 	}
-	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost, Early: tally.Early, InputBytes: w.inputBytes, OutputBytes: w.outputBytes}}, nil
+	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost, InputBytes: w.inputBytes, OutputBytes: w.outputBytes}}, nil
 }
 
 // listen reads the trainer's answers until it hangs up.
 func (w *workbench) listen() {
-	for lines := bufio.NewReader(w.conn); ; {
+	for lines := bufio.NewReader(w.rest); ; {
 		a, err := w.readAnswer(lines)
 		if err != nil {
 			return
+		}
+		if a == nil {
+			w.tell(func(time.Time) { w.core.Station.Alive() })
+			continue
 		}
 		select {
 		case w.answers <- a:
@@ -100,6 +104,12 @@ func (w *workbench) give(task core.Compute) {
 		Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: task.MostBytes,
 		MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step),
 	}, task.Input)
+}
+
+// askFor has the trainer make a contribution, once it has read the tasks before.
+func (w *workbench) askFor(asked core.Notify) {
+	event := trainer.Reply{Event: asked.Event, Serial: asked.Serial, Tally: &trainer.Tally{Finished: asked.Tally.Finished}}
+	w.decoded <- func() { w.emit(event) }
 }
 
 // start has tasks written and answers collected, until stop.

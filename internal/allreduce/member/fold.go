@@ -45,6 +45,9 @@ func (i Inspector) Of(share Share) Inspector {
 	return i
 }
 
+// Folds reports whether the input will have an earlier contribution in it.
+func (i Inspector) Folds() bool { return len(i.makeup.contributions) > 1 }
+
 // A fold reads as the weighted mean of a hand-in and a further vector.
 type fold struct {
 	earlier Input

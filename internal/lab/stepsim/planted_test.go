@@ -112,7 +112,7 @@ var plantedBugs = []struct {
 		in("worker/cell.go", "c.hasGraph() && c.counts != s.lacks(c)", "false"),
 	}},
 	{name: "a contribution has another weight", breaks: "another weight", edits: edits{
-		in("worker/tasks.go", "Weight: result.Weight}", "Weight: 2 * result.Weight}"),
+		in("worker/tasks.go", "task, result.Weight)", "task, 2*result.Weight)"),
 	}},
 	{name: "any gradient is taken", breaks: "another forward pass", scope: "a whole trip from the middle", edits: edits{
 		in("worker/cell.go", "if p.Trace == c.kept[after].trace {", "if true {"),

@@ -21,6 +21,9 @@ type (
 		Event, Notice string
 		// HandIn and Given are as in a Finish.
 		HandIn, Given uint64
+		// Serial and Tally are those of a contribution that it is asked for. That event must follow the tasks before it.
+		Serial uint64
+		Tally  station.Tally
 	}
 
 	// CheckHistory holds what the trainer says of the step before against the ledger, now that the stage of its values is known.

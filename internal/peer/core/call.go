@@ -49,10 +49,15 @@ type Request struct {
 	Loss               *float32
 	LearningRateFactor float64
 	Idle, Repeats      bool
+	Contributes        bool
+	Serial             uint64
 	Trainers           int
 
 	skips bool // its trainer waits for a step that may come to need it, or its successor
 }
+
+// HandsIn reports whether the request comes with a vector, or with a weight of 0.
+func (r Request) HandsIn() bool { return r.Op == trainer.OpAverage || r.Op == trainer.OpContribute }
 
 // A Call is one request of a trainer, on its way through the phases of its route.
 type Call struct {
@@ -60,6 +65,7 @@ type Call struct {
 	core  *Core
 	held  *Holdings
 	began time.Time
+	now   time.Time // of its latest event
 
 	route   []phase // from the one that it is in
 	since   time.Time
@@ -70,8 +76,9 @@ type Call struct {
 	informedAt  time.Time // since when the peer has known its stage's step
 	firstsInUse bool      // another trainer computes on the first weights
 	lookup      lookup
+	claim       *claim
 	contribution
-	worker
+	bench
 	journey
 }
 
@@ -80,22 +87,25 @@ type phase func(c *Call, now time.Time) Action
 
 var (
 	averageRoute = []phase{
-		(*Call).awaitSeat, (*Call).awaitStep, (*Call).clearState, (*Call).nameStage, (*Call).awaitMicrobatches,
+		(*Call).awaitSeat, (*Call).awaitStep, (*Call).clearState, (*Call).nameStage, (*Call).claimSum,
 		(*Call).awaitHold, (*Call).contribute, (*Call).awaitReceipt, (*Call).awaitResult,
 	}
-	resultRoute   = []phase{(*Call).awaitStep, (*Call).awaitReceipt, (*Call).awaitResult}
-	pipelineRoute = []phase{(*Call).awaitStep, (*Call).clearState, (*Call).awaitCourse, (*Call).doTasks}
-	idleRoute     = []phase{(*Call).awaitStep, (*Call).clearState, (*Call).awaitMicrobatches, (*Call).showLate}
-	catchUpRoute  = []phase{(*Call).awaitChecked, (*Call).catchUp}
+	contributeRoute = []phase{(*Call).claimSerial, (*Call).contribute}
+	resultRoute     = []phase{(*Call).awaitStep, (*Call).awaitReceipt, (*Call).noteTrainer, (*Call).awaitResult}
+	pipelineRoute   = []phase{(*Call).awaitStep, (*Call).clearState, (*Call).sit, (*Call).doTasks}
+	idleRoute       = []phase{(*Call).awaitStep, (*Call).clearState, (*Call).showLate, (*Call).awaitMicrobatches}
+	catchUpRoute    = []phase{(*Call).awaitChecked, (*Call).catchUp}
 )
 
-// Begin takes a request to average, for a result, for microbatches or to catch up.
+// Begin takes a request to average, to contribute, for a result, for microbatches or to catch up.
 // Call Advance, and do what it says, until that is a Finish.
 func (h *Holdings) Begin(now time.Time, r Request) *Call {
-	c := &Call{Request: r, core: h.core, held: h, began: now, since: now}
+	c := &Call{Request: r, core: h.core, held: h, began: now, now: now, since: now}
 	switch {
 	case r.Op == trainer.OpAverage:
 		c.route = averageRoute
+	case r.Op == trainer.OpContribute:
+		c.route = contributeRoute
 	case r.Op == trainer.OpResult:
 		c.route, c.skips = resultRoute, r.At != nil || c.core.Member.HasRefused(r.Step)
 	case r.Op == trainer.OpPipeline && r.Idle:
@@ -121,6 +131,7 @@ func (h *Holdings) Begin(now time.Time, r Request) *Call {
 
 // Advance takes the call as far as it can go now, and returns what it needs next.
 func (c *Call) Advance(now time.Time) Action {
+	c.now = now
 	if due := c.due; due != nil {
 		c.due = nil
 		return due
@@ -150,7 +161,7 @@ func (c *Call) endPhase(now time.Time) { c.route, c.since = c.route[1:], now }
 // Abandon has the next Advance end the call with an error, as when its trainer has gone, unless the call has its end already.
 // A hand-in that has been taken stands.
 func (c *Call) Abandon(now time.Time, why error) {
-	if !c.isOver {
+	if c.now = now; !c.isOver {
 		c.endPreview()
 		c.core.Settle(now)
 		c.due = c.finish(why)
@@ -191,7 +202,7 @@ func (c *Core) Futility(r Request, h *Holdings) error {
 		return nil
 	}
 	h.noteEdition()
-	switch computes := r.Op == trainer.OpAverage || r.Op == trainer.OpPipeline; {
+	switch computes := r.HandsIn() || r.Op == trainer.OpPipeline; {
 	case (computes && r.At != nil || r.skips) && !h.MayCompute(r.Step):
 		return errOtherEdition
 	case computes && s != nil && r.Step >= s.Step && c.BarsOwnScripts(s.Edition) && !h.hasCode: // it gives no recipe, or did before the code was published

@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -17,6 +18,14 @@ type contribution struct {
 	isCoded     bool
 	preview     *member.Input // while its parts leave
 }
+
+// A claim is the sum of a pipeline's microbatches that a call hands in.
+type claim struct {
+	from  *station.Sitting
+	share member.Share
+}
+
+func (c claim) stands() bool { return c.from.Owed() == c.share.Serial }
 
 // awaitSeat lasts until the peer has a schedule. For a joiner that can take a whole step, so it ends the call,
 // with the receipt, if the call's step has been committed without this peer.
@@ -70,10 +79,63 @@ func (c *Call) takeForStage(stage uint32) Action {
 	return CheckHistory{stage}
 }
 
+// claimSum finds what an average is the sum of, in a pipeline. If the step has no use for one, the trainer only gets its outcome.
+func (c *Call) claimSum(now time.Time) Action {
+	m := c.core.Member
+	if !m.Schedule().Pipelined {
+		return nil
+	}
+	sitting := c.core.Station.SittingAt(c.Step)
+	switch {
+	case m.IsPast(c.Step):
+	case sitting.Owed() != 0:
+		return c.claimFrom(now, sitting)
+	case c.Weight > 0 && m.HandedIn(c.Step) == 0:
+		return c.finish(c.void(sitting.FaultOr(station.Unasked)))
+	case c.Weight < 0:
+		return c.finish(Failure(trainer.CodeBadInput, "%v", allreduce.CheckWeight(nil, c.Weight)))
+	default:
+		c.core.Station.Await(now, c.Step, c.At, nil)
+		c.core.settleStation()
+	}
+	return nil
+}
+
+// claimSerial finds the sum that a contribution was asked for.
+func (c *Call) claimSerial(now time.Time) Action {
+	sitting := c.core.Station.SittingAt(c.Step)
+	switch {
+	case c.Serial != 0 && sitting.Owed() == c.Serial:
+		if c.At == nil && c.Stage == nil {
+			c.Stage = new(c.core.Member.Schedule().Stage)
+		}
+		return c.claimFrom(now, sitting)
+	case sitting.HasContributed(c.Serial): // the first reply was lost
+		c.outcome.HandIn = c.core.Member.HandedIn(c.Step)
+		return c.finish(nil)
+	}
+	return c.finish(c.void(sitting.FaultOr(station.Unasked)))
+}
+
+func (c *Call) claimFrom(now time.Time, sitting *station.Sitting) Action {
+	sum, entry := sitting.Contribution(c.Weight)
+	if sum != nil {
+		c.claim = &claim{sitting, member.Share{Entry: entry, Contribution: *sum}}
+		return nil
+	}
+	// A weight of 0 is how a trainer does without its gradient.
+	sitting.Withhold(now, false)
+	c.core.settleStation()
+	if c.Op == trainer.OpContribute {
+		return c.finish(c.void(sitting.Fault()))
+	}
+	return nil
+}
+
 // awaitHold keeps a hand-in back that may not begin its round, but leaves no trainer without an answer past the deadline.
 func (c *Call) awaitHold(now time.Time) Action {
 	switch patience, isHeld := c.core.Member.Held(c.Step, c.Weight); {
-	case !isHeld:
+	case !isHeld || c.core.Member.Schedule().Pipelined:
 		return nil
 	case now.Sub(c.since) >= patience:
 		return c.finish(Failure(trainer.CodeUnavailable, "the others still compute step %d, and this peer may not be first, "+
@@ -86,13 +148,17 @@ func (c *Call) awaitHold(now time.Time) Action {
 // the outcome from the trainer.
 func (c *Call) contribute(now time.Time) Action {
 	m := c.core.Member
-	if !m.IsPast(c.Step) || m.HandedIn(c.Step) != 0 {
-		layout := m.Schedule().Layout
-		c.contribution = contribution{isInspected: true, inspectedAt: now, isCoded: layout.Bits != 0}
-		return Inspect{m.Inspector(), layout}
+	s := m.Schedule()
+	if c.claim != nil || (!s.Pipelined && (!m.IsPast(c.Step) || m.HandedIn(c.Step) != 0)) {
+		inspector := m.Inspector()
+		if c.claim != nil {
+			inspector = inspector.Of(c.claim.share)
+		}
+		c.contribution = contribution{isInspected: true, inspectedAt: now, isCoded: s.Layout.Bits != 0}
+		return Inspect{inspector, s.Layout}
 	}
 	stale := c.bind(now)
-	if stale == nil { // the leader learns that the trainer is back
+	if stale == nil && !s.Pipelined { // the leader learns that the trainer is back
 		m.HandIn(now, c.Step, member.Input{Contribution: allreduce.Contribution{Weight: c.Weight}})
 	}
 	c.core.Settle(now)
@@ -105,7 +171,7 @@ func (c *Call) contribute(now time.Time) Action {
 
 // Preview has an input's parts leave before its inspection is over, and reports whether they do.
 func (c *Call) Preview(now time.Time, input member.Input) bool {
-	if !c.isInspected {
+	if !c.isInspected || (c.claim != nil && !c.claim.stands()) {
 		return false
 	}
 	if fits := c.bindPreview(); !fits {
@@ -138,6 +204,8 @@ func (c *Call) Offer(now time.Time, input member.Input, refusal error) (isTaken 
 	input.Sketch, input.Loss, input.Trains = c.Sketch, c.Loss, c.At != nil
 	err := c.bind(now) // first, as its length may have been right for the stage that the peer has left
 	switch {
+	case c.claim != nil:
+		isTaken, err = c.offerSum(now, begun, input, err, refusal)
 	case err != nil:
 	case refusal != nil:
 		m.Refuse(now, c.Step, refusal)
@@ -159,6 +227,30 @@ func (c *Call) Offer(now time.Time, input member.Input, refusal error) (isTaken 
 		c.due = Notify{Event: trainer.EventAccepted, HandIn: stands, Given: input.HandIn}
 	}
 	return isTaken
+}
+
+// offerSum tells the station too what becomes of a contribution.
+func (c *Call) offerSum(now, begun time.Time, input member.Input, stale, refusal error) (isTaken bool, _ error) {
+	defer c.core.settleStation()
+	sitting := c.claim.from
+	switch {
+	case !c.claim.stands() && (sitting.HasContributed(c.claim.share.Serial) || (c.Op == trainer.OpAverage && c.core.Member.IsPast(c.Step))):
+		return false, stale
+	case !c.claim.stands():
+		return false, c.void(sitting.FaultOr(station.Unasked))
+	case stale != nil:
+		sitting.Withhold(now, false)
+		return false, stale
+	case refusal != nil:
+		sitting.Withhold(now, true)
+		return false, Failure(trainer.CodeBadInput, "%v", refusal)
+	}
+	if isTaken = c.core.Member.HandIn(begun, c.Step, input); !isTaken {
+		sitting.Withhold(now, false)
+		return false, c.void(sitting.Fault())
+	}
+	sitting.Contributed(now, c.Weight)
+	return true, nil
 }
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.
@@ -187,7 +279,7 @@ func (c *Call) bindPreview() (fits bool) {
 
 // Basis is the step whose outcome a request rests on, as far as the trainer says, or nil.
 func (r Request) Basis() *pb.Position {
-	if r.At == nil && r.Stage != nil && r.Op == trainer.OpAverage {
+	if r.At == nil && r.Stage != nil && r.HandsIn() {
 		return &pb.Position{Stage: *r.Stage, Step: r.Step - 1}
 	}
 	return r.At
@@ -195,7 +287,7 @@ func (r Request) Basis() *pb.Position {
 
 // stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.
 func (c *Call) stale() error {
-	if at := c.Basis(); c.Op != trainer.OpAverage || at == nil || !c.held.IsStale(at) {
+	if at := c.Basis(); !c.HandsIn() || at == nil || !c.held.IsStale(at) {
 		return nil
 	}
 	return movedTo(c.core.Member.Schedule().Stage, "this peer has been moved, its state has come into doubt, or its local steps had another factor. It is now in")
@@ -203,7 +295,7 @@ func (c *Call) stale() error {
 
 // checkStage refuses a hand-in that was computed for another stage than the one that has its step for this peer.
 func (c *Call) checkStage(stage uint32) error {
-	if at := c.Basis(); c.Op != trainer.OpAverage || at == nil || at.Stage == stage {
+	if at := c.Basis(); !(c.HandsIn() || c.followsTasks()) || at == nil || at.Stage == stage {
 		return nil
 	}
 	return movedTo(stage, "this peer has been moved to")

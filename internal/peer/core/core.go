@@ -145,8 +145,9 @@ type Core struct {
 
 // New returns the core of a peer that has just started. Call NewArchive if it is one, and then Open.
 func New(config Config) *Core {
+	m := member.New(config.ID, config.ChunkValues, config.Storage)
 	return &Core{
-		Member: member.New(config.ID, config.ChunkValues, config.Storage), Station: station.New(config.ID, config.Life),
+		Member: m, Station: station.New(config.ID, config.Life, m),
 		config: config, links: config.Links, lines: config.Lines, host: config.Host, log: config.Log,
 		orders: orders{flushedIn: map[uint64]uint64{}}, departure: departure{served: map[transfer]vector.Set{}},
 	}

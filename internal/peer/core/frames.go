@@ -32,6 +32,8 @@ func (c *Core) Receive(now time.Time, from uint64, f wire.Frame, bytes int) {
 // Lost says that a connection broke.
 func (c *Core) Lost(now time.Time, neighbour uint64) {
 	c.Member.Lost(neighbour)
+	c.Station.Lost(now, neighbour)
+	c.settleStation()
 	c.Settle(now)
 }
 
@@ -99,6 +101,7 @@ func (c *Core) sendParcel(now time.Time) (sent bool, wake time.Time) {
 	bytes := c.links.WriteAll(write.Hop, write.Frames)
 	c.Sender.Charge(now, write.Displaces)
 	c.Sender.Note(max(0, float64(bytes)-write.Displaces))
+	c.postLetters()
 	return true, wake
 }
 
@@ -111,8 +114,9 @@ func (c *Core) TickStation(now time.Time) (isBusy bool) {
 
 // settleStation does what the station's last event calls for.
 func (c *Core) settleStation() {
-	for _, letter := range c.Station.Letters() {
-		c.links.Post(letter.Hop, letter.Frame)
+	c.postLetters()
+	if hasNews := c.Station.News(); hasNews {
+		c.host.Wake(ReportDue)
 	}
 	if c.Station.HasTask() {
 		c.host.Wake(TasksDue)
@@ -120,5 +124,13 @@ func (c *Core) settleStation() {
 	if c.Station.HasParcel() {
 		c.host.Wake(PumpDue)
 	}
-	c.host.Wake(StationDue)
+	if c.Station.IsBusy() {
+		c.host.Wake(StationDue)
+	}
+}
+
+func (c *Core) postLetters() {
+	for _, letter := range c.Station.Letters() {
+		c.links.Post(letter.Hop, letter.Frame)
+	}
 }

@@ -24,13 +24,15 @@ const (
 
 // A Presence says how far a peer has come with leaving.
 //
-//	Staying -> Unadvised -> Parting -> Released or Unserved
-//	               '-----------'-----> Forsaken
+//	Staying -> Finishing -> Unadvised -> Parting -> Released or Unserved
+//	                            '-----------'-----> Forsaken
 type Presence int
 
 // The presences. From Unadvised on the peer is in no round, and with the last three it may stop.
 const (
 	Staying Presence = iota
+	// Finishing takes no more microbatches, and stays until the steps that have some of its own are decided.
+	Finishing
 	// Unadvised waits until a peer that has restarted knows which states it has, and whether to stay.
 	Unadvised
 	// Parting serves its files for as long as the leader wants that.
@@ -73,11 +75,24 @@ func (c *Core) noteServed(now time.Time, neighbour uint64, f wire.Frame) {
 }
 
 // IsLeaving reports whether the peer has told the leader not to wait for it.
-func (c *Core) IsLeaving() bool { return c.presence != Staying }
+func (c *Core) IsLeaving() bool { return c.presence > Finishing }
 
 // Leave takes the peer out of the rounds. Call Part until it is over, and then SayGoodbye.
 func (c *Core) Leave(now time.Time) {
 	assert.That(c.presence == Staying, "a peer leaves once")
+	c.presence, c.since = Finishing, now
+	c.Station.Leave(now)
+	c.settleStation()
+	if c.Station.HasStake() {
+		c.log.Info("leaving as soon as the step that has this peer's microbatches is decided; interrupt again to leave at once")
+	}
+	c.finishSteps(now)
+}
+
+func (c *Core) finishSteps(now time.Time) {
+	if c.Station.HasStake() && !c.stranded && !c.isForsaken(now) && now.Sub(c.since) <= PartingPatience {
+		return
+	}
 	c.presence, c.since, c.wantedAt = Unadvised, now, now
 	c.host.Wake(ReportDue)
 	if c.isUnsure() && !c.isForsaken(now) {
@@ -87,7 +102,10 @@ func (c *Core) Leave(now time.Time) {
 
 // Part takes a peer that leaves as far as it can go now.
 func (c *Core) Part(now time.Time) Presence {
-	assert.That(c.IsLeaving(), "Leave comes before Part")
+	assert.That(c.presence != Staying, "Leave comes before Part")
+	if c.presence == Finishing {
+		c.finishSteps(now)
+	}
 	if c.presence == Unadvised {
 		c.awaitAdvice(now)
 	}

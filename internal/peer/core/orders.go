@@ -68,8 +68,8 @@ func (c *Core) Obey(now time.Time, order *pb.Order) bool {
 	if hasNewPace || len(order.Duties) > 0 {
 		c.followPaces(now)
 	}
-	hasNewCourse := c.steer(now, order)
-	if hasNewSchedule || hasNewDuties || hasNewCourse {
+	hasNewWork := c.steer(now, order)
+	if hasNewSchedule || hasNewDuties || hasNewWork {
 		c.links.Connect(now, nil)
 	}
 	c.Settle(now)
@@ -225,21 +225,15 @@ func (c *Core) flush(s *allreduce.Schedule, pace *pb.Pace) {
 	}
 }
 
-// steer gives the station its part of an order, after the member has had its own. It reports whether that brings a new course.
+// steer gives the station its part of an order, after the member has had its own. It reports whether that needs other connections.
 func (c *Core) steer(now time.Time, order *pb.Order) bool {
-	was, outline := c.Station.Course(), c.Station.Outline()
-	c.Station.Steer(now, order, c.Member)
 	c.Station.Measure(c.pace.GetEstimate())
-	course := c.Station.Course()
-	if course == nil {
-		return false
-	}
-	if course.Leads && !was.GetLeads() {
-		c.log.Info("its uplink is slow, so it stops computing before the others in each step, and uploads its gradient meanwhile")
-	}
-	isNew := outline != c.Station.Outline()
+	isNew := c.Station.Steer(now, order.Epoch, order.Work)
 	if isNew {
 		c.host.Wake(CallsDue)
+	}
+	if order.Work != nil {
+		c.host.Wake(TasksDue) // a call may wait for any word of it
 	}
 	c.settleStation()
 	return isNew

@@ -45,7 +45,7 @@ func (c *Core) Report(now time.Time) *pb.Report {
 	if isBeat {
 		report.Traffic = c.beat(now, report)
 	}
-	report.Shift, report.NextShift = c.Station.Report(now)
+	report.Work = c.Station.Report(now)
 	return report
 }
 

@@ -32,13 +32,15 @@ func (c *Call) Read(receipt *pb.Receipt) {
 }
 
 // awaitReceipt lasts until the step is decided. A receipt that the peer missed is read from the ledger.
-func (c *Call) awaitReceipt(time.Time) Action {
+func (c *Call) awaitReceipt(now time.Time) Action {
 	missed, isTooOld := c.lookup.take()
 	if isTooOld {
 		return c.finish(c.gone("the ledger no longer keeps its receipt"))
 	}
 	if missed != nil {
 		c.core.Decide(missed)
+		c.core.Station.Steer(now, 0, nil)
+		c.core.settleStation()
 	}
 	if err := c.stale(); err != nil {
 		return c.finish(err)
@@ -75,6 +77,21 @@ func (c *Call) heedReceipt(receipt *pb.Receipt) Action {
 		return c.finish(Failure(trainer.CodeAborted, "step %d was aborted: %s", c.Step, receipt.Aborted))
 	case c.Op == trainer.OpAverage:
 		return c.finish(c.leftOut(receipt))
+	}
+	return nil
+}
+
+// followsTasks reports whether the call asks for a pipeline's result as its trainer, and so stands where an average would.
+func (c *Call) followsTasks() bool {
+	s := c.core.Member.Schedule()
+	return c.Op == trainer.OpResult && s != nil && s.Pipelined && c.At != nil && c.At.Step+1 == c.Step
+}
+
+// noteTrainer takes the word of such a call, as its trainer may have contributed nothing.
+func (c *Call) noteTrainer(now time.Time) Action {
+	if c.followsTasks() && !c.held.Bind(now, c.Trainer) {
+		c.outcome.Receipt = nil
+		return c.finish(movedTo(c.core.Member.Schedule().Stage, "this peer has been moved, or its state has come into doubt. It is now in"))
 	}
 	return nil
 }

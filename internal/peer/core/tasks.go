@@ -6,17 +6,17 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// A worker is a call's trainer at the station. With overlap, two calls may have one, for successive steps.
-type worker struct {
-	shift          *station.Shift // while it works
+// A bench is a call's trainer at the station. With overlap, two calls may have one, for successive steps.
+type bench struct {
+	sitting        *station.Sitting // while it works
 	unanswered     int
-	tookS, besideS float64    // of the last few tasks
-	shownIn        *pb.Course // where an idle trainer's sketch was shown
+	tookS, besideS float64          // of the last few tasks
+	disowned       *station.Sitting // in which an idle trainer's sketch was shown
 }
 
 // An Answer is what a trainer has made of its oldest task.
@@ -32,37 +32,18 @@ type Answer struct {
 // waits for an input or an output to be coded. It gets no more than that takes, since a task that it has cannot go to a quicker peer.
 func (r Request) MostTasks() int { return 12 * max(1, r.Trainers) }
 
-// Course is that of the microbatches on which the call's trainer works, or nil.
-func (c *Call) Course() *pb.Course { return c.shift.Course() }
+// IsSeated reports whether the call's trainer is at the station, which shows the leader its sketch.
+func (c *Call) IsSeated() bool { return c.sitting != nil }
 
-// awaitCourse lasts until the trainer is at the station. It ends the call if the microbatches are over by then.
-func (c *Call) awaitCourse(now time.Time) Action {
-	shift := c.core.Station.At(c.Step)
-	if shift == nil || c.core.Member.IsPast(c.Step) {
-		if err := c.checkPipelined(); err != nil || c.isPiped() {
-			return c.finish(err)
-		}
-		return Wait{}
+// sit puts the trainer at the station, unless the step is over. The step need not be open: it waits for trainers to ask.
+func (c *Call) sit(now time.Time) Action {
+	if err := c.checkPipelined(); err != nil || c.core.Member.IsPast(c.Step) {
+		return c.finish(err)
 	}
-	switch admission := shift.Admit(now, c.At); {
-	case admission == station.NotYet:
-		return Wait{}
-	case admission == station.Behind:
-		return c.finish(Failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", c.Step, c.Step-1))
-	case admission == station.TooLate || c.isPiped():
-		c.core.settleStation()
-		return c.finish(nil)
-	case admission == station.Moved:
-		return c.finish(Failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", shift.Course().Stage))
-	case shift.Course().Sketched && c.Sketch == nil:
-		return c.finish(Failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`"))
-	}
-	if isSeated := shift.Sit(now, station.Sitter{HasState: c.At != nil, Repeats: c.Repeats}); !isSeated {
+	c.sitting = c.core.Station.Sit(now, c.Step, station.Sitter{State: c.At, Sketch: c.Sketch, Repeats: c.Repeats, Contributes: c.Contributes})
+	if c.sitting == nil {
 		return c.finish(Failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own"))
 	}
-	c.shift, c.core.tasked[c.Step%2] = shift, &pb.Position{Stage: shift.Course().Stage, Step: c.Step}
-	shift.Show(c.Sketch)
-	c.core.host.Wake(ReportDue)
 	c.core.settleStation()
 	return nil
 }
@@ -71,33 +52,58 @@ func (c *Call) checkPipelined() error {
 	if !c.core.Member.Schedule().Pipelined {
 		return Failure(trainer.CodeBadRequest, "this run has no microbatches: only average, or create a run with --microbatches")
 	}
-	if course := c.core.Station.Course(); course != nil && !course.Pipeline.Overlap && c.At != nil && c.At.Step+1 != c.Step {
+	if settings := c.core.Station.Pipeline(); settings != nil && !settings.Overlap && c.At != nil && c.At.Step+1 != c.Step {
 		return Failure(trainer.CodeBadRequest, "without overlap, step %d cannot be computed on the state after step %d: catch up first", c.Step, c.At.Step)
 	}
 	return nil
 }
 
-// isPiped reports whether the microbatches of the call's step are over.
-func (c *Call) isPiped() bool { return c.core.Station.IsPiped(c.Step, c.core.Member) }
+// checkAssignment is the error of a trainer that must catch up before it can work on the step. With overlap, it has the step
+// before to finish first.
+func (c *Call) checkAssignment() error {
+	switch a := c.core.Station.At(c.Step); {
+	case a == nil:
+	case a.Sketched && c.Sketch == nil:
+		return Failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")
+	case c.At == nil || !c.core.Member.IsPast(c.Step-1):
+	case c.At.Stage != a.Stage:
+		return Failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", a.Stage)
+	case c.At.Step < a.Key.Base:
+		return Failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", c.Step, a.Key.Base)
+	}
+	return c.checkPipelined()
+}
 
-// doTasks lasts until the trainer has answered its last.
-func (c *Call) doTasks(now time.Time) Action {
-	if c.shift.IsVoid() && c.unanswered == 0 {
-		return c.finish(c.void())
-	}
-	if task := c.shift.Task(now); task != nil {
+// doTasks lasts until the step is decided, or a trainer that hands in once is to do so. No request ends before its tasks are answered.
+func (c *Call) doTasks(time.Time) Action {
+	if task := c.sitting.Task(); task != nil {
 		c.unanswered++
-		return Compute{task, c.core.Station.Course().GetPipeline().RoomBytes()}
+		c.core.tasked[c.Step%2] = &pb.Position{Stage: uint32(task.Stage), Step: c.Step}
+		return Compute{task, task.Pipeline.RoomBytes()}
 	}
-	if c.unanswered == 0 && c.isPiped() {
+	if c.Contributes || c.unanswered == 0 {
+		if serial, sum := c.sitting.Due(); serial != 0 && c.Contributes {
+			return Notify{Event: trainer.EventContribute, Serial: serial, Tally: sum}
+		} else if serial != 0 {
+			return nil
+		}
+	}
+	switch fault := c.sitting.Fault(); {
+	case c.unanswered > 0:
+	case fault != "":
+		return c.finish(c.void(fault))
+	case c.core.Member.IsPast(c.Step):
 		return nil
+	default:
+		if err := c.checkAssignment(); err != nil {
+			return c.finish(err)
+		}
 	}
 	return Wait{}
 }
 
-func (c *Call) void() error {
-	return Failure(trainer.CodeStale, "the microbatches of step %d are done anew, after a new plan, an abort, or this peer's silence: "+
-		"throw its gradient away, catch up, and ask again", c.Step)
+func (c *Call) void(why station.Fault) error {
+	return Failure(trainer.CodeStale, "this trainer's microbatches of step %d do not count, as %s: throw its gradient away, catch up, and ask again", c.Step, why)
 }
 
 // Answer takes the trainer's, unless the call has ended meanwhile.
@@ -108,13 +114,11 @@ func (c *Call) Answer(now time.Time, a Answer) {
 	assert.That(c.unanswered > 0, "a Compute comes before an Answer")
 	c.unanswered--
 	c.core.Station.MostTasks = c.tasksFor(now, a)
-	c.shift.Measured(a.InputSize)
-	c.shift.Added(a.Lost, a.Weightless)
-	c.shift.Took(time.Duration(min(max(0, a.TookS), now.Sub(c.began).Seconds()) * float64(time.Second)))
-	c.shift.Done(now, a.Output)
-	if c.Course().GetStage() == 0 && c.shift.IsEmpty() {
-		c.core.host.Wake(ReportDue) // the step may be waiting for just this
-	}
+	c.sitting.Done(now, station.Answer{
+		Result:    worker.Result{Data: a.Output, IsRepeatable: a.Repeatable, IsRefused: a.Refused, IsLeftOut: a.Lost, IsInputBad: a.BadInput},
+		InputSize: a.InputSize, IsWeightless: a.Weightless,
+		Took: time.Duration(min(max(0, a.TookS), now.Sub(c.began).Seconds()) * float64(time.Second)),
+	})
 	c.core.settleStation()
 }
 
@@ -130,42 +134,31 @@ func (c *Call) tasksFor(now time.Time, a Answer) int {
 
 // rise takes the trainer from the station, if it is there. What it had begun is gone with it.
 func (c *Call) rise() {
-	if c.shift != nil {
-		c.outcome.Tally, c.shift = c.shift.Rise(), nil
+	if c.sitting != nil {
+		c.outcome.Tally, c.sitting = c.sitting.Rise(c.now), nil
 		c.core.settleStation()
 	}
 }
 
-// awaitMicrobatches lasts until those of the step are over. A hand-in must: unless the peer was released, it would start the round's deadline.
-func (c *Call) awaitMicrobatches(now time.Time) Action {
-	m, worker := c.core.Member, c.core.Station
-	if c.Weight > 0 && !m.IsPast(c.Step) && m.HandedIn(c.Step) == 0 && worker.Disowns(c.Step) {
-		return c.finish(c.void())
-	}
-	if !m.Schedule().Pipelined || worker.MayHandIn(c.Step, m) {
+// showLate is for a trainer that has found its state changed amid the microbatches. It lasts until the leader has the sketch,
+// as the trainer's next request would replace it.
+func (c *Call) showLate(now time.Time) Action {
+	if !c.core.Member.Schedule().Pipelined || c.core.Member.IsPast(c.Step) {
 		return nil
 	}
-	worker.Await(now, c.Step)
-	c.core.settleStation()
+	if c.disowned == nil {
+		c.disowned = c.core.Station.Await(now, c.Step, c.At, c.Sketch)
+		c.core.settleStation()
+	}
+	if c.disowned.IsCleared() || c.disowned != c.core.Station.SittingAt(c.Step) {
+		return nil
+	}
 	return Wait{}
 }
 
-// showLate is for a trainer that has found its state changed amid the microbatches. It lasts until the leader has the sketch,
-// as the trainer's next request would replace it.
-func (c *Call) showLate(time.Time) Action {
-	shift := c.core.Station.At(c.Step)
-	if c.Sketch == nil || c.core.Member.IsPast(c.Step) || c.core.Station.Open().Course().GetStep() > c.Step {
-		return nil
-	}
-	if shift == nil {
-		return Wait{}
-	}
-	if c.shownIn == nil {
-		c.shownIn = shift.Course()
-		shift.Show(c.Sketch)
-		c.core.host.Wake(ReportDue)
-	}
-	if shift.IsCleared() || pipeline.KeyOf(shift.Course()) != pipeline.KeyOf(c.shownIn) {
+// awaitMicrobatches lasts until all of the step's are counted.
+func (c *Call) awaitMicrobatches(time.Time) Action {
+	if c.disowned == nil || c.disowned.Fault() != "" || c.core.Member.IsPast(c.Step) || c.core.Station.At(c.Step).GetComplete() {
 		return nil
 	}
 	return Wait{}

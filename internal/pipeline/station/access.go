@@ -31,13 +31,13 @@ type access struct {
 	shownUp, shownDown       float64 // by parcels
 	limitUp, limitDown       float64 // the volunteer's
 
-	probe         uint64 // the microbatch
+	probe         uint32 // the parcel's serial
 	probing       bool
 	wait, backoff int // in parcels
 }
 
 // Measure gives the station the conductor's belief about its link, if there is one.
-func (s *Station) Measure(e *pb.Estimate) {
+func (t *transport) Measure(e *pb.Estimate) {
 	// Unless the link has been full, a low figure may only mean that the stage averages little.
 	believe := func(rate float32, filled bool) float64 {
 		if filled {
@@ -49,13 +49,13 @@ func (s *Station) Measure(e *pb.Estimate) {
 		// Parcels that meet on a neighbour's downlink make the estimate dip, and a station that followed it would never raise it again.
 		const dip, usual = 1.3, 0.95
 		up := max(e.Up, min(dip*e.Up, usual*e.BestUp))
-		s.access.measuredUp, s.access.measuredDown = believe(up, e.UpFilled), believe(e.Down, e.DownFilled)
+		t.access.measuredUp, t.access.measuredDown = believe(up, e.UpFilled), believe(e.Down, e.DownFilled)
 	}
 }
 
 // Limit keeps the station within the volunteer's own limits. A limit of 0 is none.
-func (s *Station) Limit(up, down float32) {
-	s.access.limitUp, s.access.limitDown = cmp.Or(float64(up), math.Inf(1)), cmp.Or(float64(down), math.Inf(1))
+func (t *transport) Limit(up, down float32) {
+	t.access.limitUp, t.access.limitDown = cmp.Or(float64(up), math.Inf(1)), cmp.Or(float64(down), math.Inf(1))
 }
 
 func (a *access) up() float64 { return min(a.limitUp, max(a.measuredUp, a.shownUp)) }
@@ -70,21 +70,21 @@ func (a *access) down() float64 { return min(a.limitDown, max(a.measuredDown, a.
 func (a *access) link() float64 { return min(a.pace(), a.down()) }
 
 // wantsProbe is asked as each parcel begins to leave.
-func (a *access) wantsProbe(m *microbatch, heldBack bool) bool {
+func (a *access) wantsProbe(p *sending, heldBack bool) bool {
 	a.wait--
-	if a.wait > 0 || !heldBack || probeSpeed*a.up() > a.limitUp || chunks(len(m.data)) < leastTimedChunks {
+	if a.wait > 0 || !heldBack || probeSpeed*a.up() > a.limitUp || chunks(len(p.Data)) < leastTimedChunks {
 		return false
 	}
-	a.probe, a.probing = m.number, true
+	a.probe, a.probing = p.serial, true
 	a.backoff = min(1<<20, max(1, a.backoff)*probeBackoff)
 	a.wait = a.backoff
 	return true
 }
 
 // sent takes the rate at which a parcel reached a neighbour.
-func (a *access) sent(microbatch uint64, rate float64) {
+func (a *access) sent(serial uint32, rate float64) {
 	const clearly, margin = 1.4, 0.9
-	if !a.probing || microbatch != a.probe {
+	if !a.probing || serial != a.probe {
 		if rate > 0 && clearly*rate < a.shownUp {
 			a.shownUp *= margin // chunks that TCP has held back arrive in a bunch, so a probe may have lied
 		}

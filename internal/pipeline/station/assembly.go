@@ -1,125 +1,123 @@
 package station
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/activation"
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/message"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
-// mostWaitingBytes bounds what one neighbour can make a station hold for its trainer. An honest one sends far less.
-const mostWaitingBytes = 256 << 20
+// However large a run's activations are, a station must hold some. So many are outside the budget.
+const freeParcels = 17
 
 // An assembly is a parcel that is arriving.
 type assembly struct {
+	serial  uint32
+	head    *pb.ParcelHead // from its first chunk
 	size    int
 	chunks  [][]byte // only what has come takes memory
 	missing int
 	begunAt time.Time
+	isProbe bool
 }
 
-// add reports whether a chunk was the last one missing.
-func (a *assembly) add(chunk int, payload []byte) (whole bool) {
+// assemble takes a chunk of a parcel that the worker has asked for. It reports whether that is whole now.
+func (t *transport) assemble(now time.Time, n *neighbour, f wire.Frame) (isWhole bool) {
+	slot := worker.Slot{Entry: f.Coding, Cell: int(min(f.Microbatch, mostWidth)), IsGradient: f.Kind == wire.Gradient}
+	size, chunk := int(f.Group), int(f.Chunk)
+	head, payload, isSound := splitChunk(f)
+	fits := size <= activation.MostBytes(t.roomBytes) && chunk < chunks(size) && len(payload) == min(chunkBytes, size-chunk*chunkBytes)
+	if !isSound || !fits || !t.worker.Expects(slot, n.Worker) {
+		return false
+	}
+	a := n.arriving[slot]
+	if a == nil && !slot.IsGradient && t.isSwampedBy(n, slot.Entry) {
+		return false
+	}
+	if a == nil || a.serial != f.Attempt || a.size != size {
+		a = &assembly{serial: f.Attempt, size: size, chunks: make([][]byte, chunks(size)), missing: chunks(size), begunAt: now, isProbe: f.Weight > 0}
+		n.arriving[slot] = a
+		t.countWaiting()
+	}
 	if a.chunks[chunk] != nil {
 		return false
 	}
 	a.chunks[chunk] = append([]byte{}, payload...)
-	a.missing--
-	return a.missing == 0
+	if chunk == 0 {
+		a.head = head
+	}
+	if a.missing--; a.missing > 0 {
+		return false
+	}
+	delete(n.arriving, slot)
+	t.deliver(now, n, slot, a)
+	return true
 }
 
-// assemble takes a chunk of a parcel, and the parcel once it is whole.
-func (s *Shift) assemble(now time.Time, n *neighbour, f wire.Frame) {
-	ticket, size, chunk := f.Attempt, int(f.Group), int(f.Chunk)
-	awaiting := slices.IndexFunc(s.held, func(m *microbatch) bool { return m.to == n && m.toTicket == ticket })
-	wanted := awaiting >= 0 || (s.takesFrom(n) && n.fates[ticket] == 0 && !n.isVoid(ticket))
-	fits := size <= activation.MostBytes(s.course.Pipeline.RoomBytes()) && chunk < chunks(size) && len(f.Payload) == min(chunkBytes, size-chunk*chunkBytes)
-	if !wanted || !fits {
+// splitChunk returns the head, if the chunk is the first, and its part of the data.
+func splitChunk(f wire.Frame) (head *pb.ParcelHead, payload []byte, isSound bool) {
+	if f.Chunk > 0 {
+		return nil, f.Payload, true
+	}
+	head = &pb.ParcelHead{}
+	coded, length := protowire.ConsumeBytes(f.Payload)
+	if length < 0 || proto.Unmarshal(coded, head) != nil {
+		return nil, nil, false
+	}
+	return head, f.Payload[length:], true
+}
+
+func (t *transport) deliver(now time.Time, n *neighbour, slot worker.Slot, a *assembly) {
+	n.timed = timing{a.serial, float32(t.access.received(a.size, now.Sub(a.begunAt)))}
+	p := message.ToParcel(a.head, n.Peer, t.self.Peer, slices.Concat(a.chunks...))
+	if p.From.Worker != n.Worker || slot != (worker.Slot{Entry: p.Entry, Cell: p.Cell, IsGradient: p.IsGradient}) {
 		return
 	}
-	a := n.arriving[ticket]
-	if a == nil {
-		if !n.after && s.isSwampedBy(n) {
-			return
-		}
-		a = &assembly{size: size, chunks: make([][]byte, chunks(size)), missing: chunks(size), begunAt: now}
-		n.arriving[ticket] = a
-		s.countWaiting()
+	if isTaken := t.worker.Receive(p); isTaken {
+		t.sightings.count(p)
 	}
-	if a.size != size || !a.add(chunk, f.Payload) {
-		return
-	}
-	delete(n.arriving, ticket)
-	data := slices.Concat(a.chunks...)
-	n.timed = timing{f.Microbatch, float32(s.access.received(size, now.Sub(a.begunAt)))}
-	sighting := s.sightingOf(n)
-	if sighting.Microbatches++; n.after {
-		m := s.held[awaiting]
-		m.phase, m.data, m.sighting, m.to, n.urgent = backward, data, sighting, nil, true
-		n.owed--
-	} else {
-		s.take(&microbatch{
-			number: f.Microbatch, countedIn: f.Coding, data: data, sighting: sighting, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0,
-		})
-		n.answer(ticket, arrived)
-		n.brought++
-		s.broughtBelow = max(s.broughtBelow, f.Microbatch+1)
-	}
+	n.urgent = n.urgent || a.isProbe // its sender waits to hear how fast it came
 }
 
-// takesFrom reports whether a neighbour may bring microbatches. Those of a dead life may have been dealt again.
-func (s *Shift) takesFrom(n *neighbour) bool {
-	life, named := s.lives[n.id]
-	return !n.after && (!named || life == n.life)
-}
-
-func (s *Shift) sightingOf(n *neighbour) *pb.Sighting {
-	if i := slices.IndexFunc(s.sightings, func(of *pb.Sighting) bool { return of.Id == n.id && of.Backward == n.after }); i >= 0 {
-		return s.sightings[i]
-	}
-	s.sightings = append(s.sightings, &pb.Sighting{Id: n.id, Backward: n.after})
-	return s.sightings[len(s.sightings)-1]
-}
-
-// isSwampedBy also counts the microbatches that their sender has disowned, and the gradients that it does not take.
-func (s *Shift) isSwampedBy(n *neighbour) bool {
-	const fewest, dealers = 8, 4
-	waiting, untaken := len(n.arriving), 0
-	for _, m := range s.held {
-		if m.phase == returning && m.from == n {
-			untaken++
-		}
-		if m.phase < ahead && (m.from == n || m.from == nil) && m.again == s.closesRing() {
-			waiting++
+// isSwampedBy reports whether a neighbour has so many activations here that it would leave others too little of the budget.
+// Each may have one in each step, so none can be stuck. Gradients need no bound, as each has a graph that waits for it.
+func (t *transport) isSwampedBy(n *neighbour, entry uint64) bool {
+	_, its := t.worker.Waiting(entry, n.Worker)
+	for slot := range n.arriving {
+		if slot.Entry == entry && !slot.IsGradient {
+			its++
 		}
 	}
-	most := max(fewest, mostWaitingBytes/max(chunkBytes, s.course.Pipeline.RoomBytes()))
-	return max(waiting, untaken) >= most || !s.hasRoomBeside(max(waiting, untaken)) || len(n.fates) >= fewest+dealers*int(s.course.Pipeline.Microbatches)
+	free, size := max(0, freeParcels-t.countWaiting()), int64(t.roomBytes)
+	return its > 0 && free == 0 && !t.waiting.Admits(int64(its)*size, size)
 }
 
-// However large a run's activations are, a station must hold some. So many are outside the budget.
-const freeActivations = 17
-
-// countWaiting charges the activations and gradients that are here or arriving, and returns how many they are.
-func (s *Shift) countWaiting() (count int) {
-	for _, shift := range s.shifts {
-		for _, n := range shift.neighbours {
-			count += len(n.arriving)
-		}
-		for _, m := range shift.held {
-			if m.data != nil {
-				count++
-			}
-		}
+// countWaiting charges the parcels that are here or arriving, and returns how many they are.
+func (t *transport) countWaiting() int {
+	count, _ := t.worker.Waiting(0, step.Worker{})
+	for _, n := range t.neighbours {
+		count += len(n.arriving)
 	}
-	s.waiting.Set(int64(max(0, count-freeActivations)) * int64(s.course.GetPipeline().RoomBytes()))
+	t.waiting.Set(int64(max(0, count-freeParcels)) * int64(t.roomBytes))
 	return count
 }
 
-// hasRoomBeside reports whether a neighbour that has some activations waiting may send one more. It must leave as many to the others.
-func (s *Shift) hasRoomBeside(waiting int) bool {
-	free, size := max(0, freeActivations-s.countWaiting()), int64(s.course.Pipeline.RoomBytes())
-	return s.waiting.Admits(int64(waiting-free)*size, size)
+// tidy forgets the parcels that have begun to arrive, and are no longer wanted.
+func (t *transport) tidy() {
+	for _, n := range t.neighbours {
+		maps.DeleteFunc(n.arriving, func(slot worker.Slot, _ *assembly) bool { return !t.worker.Expects(slot, n.Worker) })
+		if !n.isLinked {
+			n.unconfirmed = nil
+		}
+	}
+	t.countWaiting()
 }

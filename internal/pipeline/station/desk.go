@@ -5,314 +5,302 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/message"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 )
 
-// A Pass is a kind of task.
-type Pass int
-
-// The passes. Only the first stage of a ring has the last: it takes the last stage's output, and gives its gradient.
-const (
-	Forward Pass = iota
-	Backward
-	Loss
-	passes
-)
-
-// A Task is one pass for the trainer.
-type Task struct {
-	Pipeline      *pb.Pipeline
-	Pass          Pass
-	Plan          uint64
-	Stage, Stages int
-	Ring          bool
-	Microbatch    uint64
-	// Repeat says that the stage has counted the microbatch already, so that this pass must add nothing.
-	Repeat bool
-	// Input is the activation, or the gradient of this stage's output. The first and last stages make their own.
-	Input []byte
-	// MostSize is the size above which the input is wild, or 0.
-	MostSize float32
-	// Forget lists microbatches that the trainer took forward, and whose backward pass will never come.
-	Forget []uint64
-}
-
-// A Tally is what came of a trainer's step.
-type Tally struct {
-	// Finished counts the backward passes that were not lost, and so is the weight to hand in.
-	Finished int
-	// Lost lists the microbatches that came here and will not count here.
-	Lost []uint64
-	// Early says that the rest of the stage may still compute.
-	Early bool
-}
-
-// A Sitter is what a trainer says of itself as it sits down.
+// A Sitter is what a trainer says of itself as it asks for a step's microbatches.
 type Sitter struct {
-	// HasState says that it has its stage's weights. One without learns its stage from its tasks, so until the first
-	// a new plan may still move it.
-	HasState bool
-	// Repeats says that it heeds a task's Repeat.
-	Repeats bool
+	// State is nil for one that learns its stage from its tasks. Until the first, a new plan may still move that one.
+	State *pb.Position
+	// Sketch is of that state. Its tasks wait until the leader has it, or no step could tell that they were done on wrong weights.
+	Sketch *pb.Sketch
+	// Repeats says that it heeds a task's Repeat, and Contributes that it can also hand in several times.
+	Repeats, Contributes bool
 }
 
-// A sitting is one trainer's work on one step. Its gradient goes with it.
-type sitting struct {
-	Sitter
-	satAt     *pb.Course // nil while nobody is seated
-	worked    bool       // it has had a task
-	void      bool       // its gradient must not count
-	forgotten []uint64
-	tally     Tally
-}
+// A Fault is why a trainer's sum must be thrown away. It reads as the end of a sentence.
+type Fault string
 
-func (d *sitting) serves() bool { return d.satAt != nil && !d.void }
-
-func (d *sitting) forget(number uint64) {
-	if d.satAt != nil {
-		d.forgotten = append(d.forgotten, number)
-	}
-}
-
-func (d *sitting) lose(number uint64) {
-	if d.worked {
-		d.tally.Lost = append(d.tally.Lost, number)
-	}
-}
-
-// turn is the change to another key.
-func (d *sitting) turn(course *pb.Course) {
-	needsOtherWeights := d.HasState && (d.satAt.Stage != course.Stage || d.satAt.Ahead != course.Ahead)
-	d.void = d.void || d.worked || needsOtherWeights
-}
-
-// An Admission is the answer to a trainer that asks for a step's microbatches.
-type Admission int
-
-// The admissions.
 const (
-	// NotYet has it ask again.
-	NotYet Admission = iota
-	// Admitted lets it sit down.
-	Admitted
-	// TooLate leaves it none of this step: it has applied the step before already, or the peer is barred.
-	TooLate
-	// Moved and Behind say that it must catch up: with another stage, or with an abort.
-	Moved
-	Behind
+	anew     Fault = "they are done anew, after a new plan, an abort, or this peer's silence"
+	frozen   Fault = "the trainer has been silent for too long, so others do them"
+	refused  Fault = "their numbers were not finite"
+	unable   Fault = `a neighbour needs a pass again, which only a trainer that sends "repeats" can do`
+	changed  Fault = "its state has changed amid them"
+	unhanded Fault = "their sum was not handed in"
+	// Unasked is that of a sum which has none of the others, and is not wanted all the same.
+	Unasked Fault = "the step does not ask for that sum, or no longer"
 )
 
-// Admit takes the state that a trainer has, or nil if it names none.
-func (s *Shift) Admit(now time.Time, state *pb.Position) Admission {
-	base := s.course.Step - 1
-	if s.course.Ahead {
-		base--
-	}
-	state = cmp.Or(state, &pb.Position{Stage: s.course.Stage, Step: base})
-	s.trainer.step = max(s.trainer.step, s.course.Step)
-	switch {
-	case s.course.Provisional && (state.Stage != s.course.Stage || state.Step > base):
-		return NotYet // it has the open step to finish first, or that may have aborted
-	case state.Stage != s.course.Stage:
-		return Moved
-	case state.Step < base:
-		return Behind
-	case state.Step == base && !s.isBarred(s.id):
-		return Admitted
-	}
-	s.declines = !s.desk.serves()
-	s.ask(now)
-	return TooLate
+// A Sitting is one request of a trainer for a step's microbatches. It has one seat, and one sum at a time.
+//
+// It is a trainer's word to the leader too, so it outlasts the request until the step is decided.
+type Sitting struct {
+	Sitter
+	station     *Station
+	step        uint64
+	showing     uint64 // tells its sketch from the peer's others, in any life
+	hasRisen    bool
+	waits       bool // for the step's end
+	fault       Fault
+	isFaultTold bool
+
+	// These are zero until its first task.
+	key  step.Key
+	seat int
+
+	inbox     []*given // for the trainer
+	forgotten []uint64
+	// cut is the contribution that the trainer is to make, and contributed the serial of its last.
+	cut         *worker.Task
+	isCutTold   bool
+	cutFor      time.Duration
+	contributed uint64
+	sum, total  Tally // since the last contribution, and in all
+	hasWeight   bool  // its sum has, by the trainer's answers
 }
 
-func (s *Shift) ask(now time.Time) {
-	s.trainer.step, s.trainer.idle, s.asked = max(s.trainer.step, s.course.Step), false, true
-	s.Tick(now)
+// A Tally is what came of a trainer's microbatches.
+type Tally struct {
+	// Finished counts the backward passes that have added to the sum.
+	Finished int
+	// Lost lists the microbatches that the trainer has given up.
+	Lost []uint64
 }
 
-// Sit gives the shift a trainer. It reports false if there is one already.
-func (s *Shift) Sit(now time.Time, sitter Sitter) bool {
-	if s.desk.satAt != nil || (s.trainer.sittings > 0 && !s.course.Pipeline.Overlap) {
-		return false
-	}
-	s.trainer.sittings, s.trainer.repeats = s.trainer.sittings+1, new(sitter.Repeats)
-	s.desk, s.declines = sitting{Sitter: sitter, satAt: s.course}, false
-	s.ask(now)
-	return true
-}
-
-// Show has the shift's reports carry the sketch of the state with which the trainer has sat down. It may be nil.
-// Its tasks wait until the conductor has that, or no step could tell that they were done on wrong weights.
-func (s *Shift) Show(sketch *pb.Sketch) {
-	s.showings++
-	s.sketch, s.showing, s.cleared = sketch, s.life+s.showings, false
-}
-
-// IsCleared reports whether the conductor has the sketch that was last shown, if any.
-func (s *Shift) IsCleared() bool { return s.sketch == nil || s.cleared }
-
-// IsVoid reports whether the trainer's gradient must not count: the step has begun anew, or the peer is barred.
-func (s *Shift) IsVoid() bool { return s.desk.void }
-
-// HasTask reports whether Task may have anything, or the trainer may rise early.
-func (s *Shift) HasTask() bool {
-	return s != nil && len(s.trainer.tasks) < s.MostTasks && ((s.early && s.desk.satAt != nil) || slices.ContainsFunc(s.held, (*microbatch).needsTrainer))
-}
-
-// HasTask reports whether any shift has one.
-func (s *Station) HasTask() bool { return s.find((*Shift).HasTask) != nil }
-
-// Rise ends the trainer's sitting. What it had begun is gone with it.
-func (s *Shift) Rise() Tally {
-	if s.desk.worked && s.desk.serves() && !s.isOver() {
-		s.lostAt, s.counted, s.hasWeight = s.id, [passes]vector.Set{}, false
-	}
-	for _, m := range slices.Clone(s.held) {
-		switch {
-		case m.phase == forward || m.phase == returning:
-		case m.phase == unrouted || (m.phase == leaving && !m.parcel.exposed):
-			s.handBack(m)
-		default:
-			s.lose(m)
-		}
-	}
-	tally := s.desk.tally
-	tally.Early = s.early && !s.closed
-	for s.oldestTask() != nil {
-		s.takeBack(s.oldestTask())
-	}
-	if s.desk.satAt != nil {
-		s.trainer.sittings--
-	}
-	s.desk = sitting{}
-	return tally
-}
-
-// Task returns the trainer's next task, or nil if it is busy, there is none, or an older step has one.
-func (s *Shift) Task(now time.Time) *Task {
-	t := &s.trainer
-	if len(t.tasks) >= s.MostTasks || s.find(func(shift *Shift) bool { return shift.due() != nil }) != s {
-		return nil
-	}
-	m := s.due()
-	task := &Task{
-		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages), Pipeline: s.course.Pipeline,
-		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Repeat: s.isRepeat(m), Input: m.data, Forget: s.desk.forgotten,
-	}
-	task.MostSize = s.mostSize(task.Pass)
-	if len(t.tasks) == 0 {
-		t.busyAt = now
-	}
-	t.tasks = append(t.tasks, &given{shift: s, microbatch: m, pass: task.Pass})
-	m.withTrainer, s.desk.worked, s.desk.forgotten = true, true, nil
-	return task
-}
-
-// due returns the microbatch that the shift's trainer should take next, or nil.
-func (s *Shift) due() (first *microbatch) {
-	if !s.desk.serves() || s.early || !s.IsCleared() {
-		return nil
-	}
-	for _, m := range s.held {
-		if m.needsTrainer() && s.canCompute(m) && (first == nil || s.rank(m) < s.rank(first)) {
-			first = m
-		}
-	}
-	return first
-}
-
-// oldestTask is the one that the shift's trainer will answer next, or nil.
-func (s *Shift) oldestTask() *given {
-	if i := slices.IndexFunc(s.trainer.tasks, func(task *given) bool { return task.shift == s }); i >= 0 {
-		return s.trainer.tasks[i]
+// SittingAt returns the latest for a step, or nil.
+func (s *Station) SittingAt(number uint64) *Sitting {
+	if i := slices.IndexFunc(s.sittings, func(d *Sitting) bool { return d.step == number }); i >= 0 {
+		return s.sittings[i]
 	}
 	return nil
 }
 
-func (s *Shift) takeBack(task *given) {
-	task.microbatch.withTrainer = false
-	s.trainer.tasks = slices.DeleteFunc(s.trainer.tasks, func(other *given) bool { return other == task })
-}
-
-// rank puts first what turns a microbatch round.
-func (s *Shift) rank(m *microbatch) int {
-	if m.again || (s.isLast() && m.phase == backward) {
-		return -1
+// Sit gives the station a trainer for a step. It returns nil if there is one already.
+func (s *Station) Sit(now time.Time, number uint64, sitter Sitter) *Sitting {
+	overlaps := s.Pipeline() == nil || s.Pipeline().Overlap
+	if slices.ContainsFunc(s.sittings, func(d *Sitting) bool { return d.serves() && (d.step == number || !overlaps) }) {
+		return nil
 	}
-	return m.priority()
+	if old := s.SittingAt(number); old != nil {
+		old.void(unhanded)
+		old.seat = 0 // if that has not failed, it is the new trainer's
+	}
+	d := s.open(number, sitter)
+	s.worker.Once, s.trainer.isIdle = !sitter.Contributes, false
+	s.trainer.meet(!slices.ContainsFunc(s.sittings, func(other *Sitting) bool { return other != d && other.serves() }))
+	s.settle(now)
+	return d
 }
 
-// Measured takes the size that the trainer has found its oldest task's input to have, or 0. It comes before Done.
-func (s *Shift) Measured(size float64) {
-	if m := s.oldestTask().microbatch; m.sighting != nil && len(m.data) > 0 {
-		guard.Sight(m.sighting, size)
+// Await says that a trainer only waits for a step's end. With a sketch, one that has had tasks says that its state has changed
+// amid them. Its sum is then void, and the leader is shown the sketch.
+func (s *Station) Await(now time.Time, number uint64, state *pb.Position, sketch *pb.Sketch) *Sitting {
+	d := s.SittingAt(number)
+	if d == nil {
+		s.trainer.isIdle = s.trainer.isIdle || (number > s.trainer.step && !slices.ContainsFunc(s.sittings, (*Sitting).serves))
+		d = s.open(number, Sitter{State: state, Sketch: sketch})
+		d.hasRisen = true
+	} else if sketch != nil && !proto.Equal(sketch, d.Sketch) {
+		s.worker.FailSeat(d.key, d.seat)
+		d.void(changed)
+		d.show(sketch)
+	}
+	d.waits, s.hasNews = true, s.hasNews || !d.waits
+	s.settle(now)
+	return d
+}
+
+func (s *Station) open(number uint64, sitter Sitter) *Sitting {
+	d := &Sitting{Sitter: sitter, station: s, step: number}
+	s.sittings = append(slices.DeleteFunc(s.sittings, func(old *Sitting) bool { return old.step == number }), d)
+	s.trainer.step = max(s.trainer.step, number)
+	d.show(sitter.Sketch)
+	return d
+}
+
+func (d *Sitting) show(sketch *pb.Sketch) {
+	s := d.station
+	s.showings++
+	d.Sketch, d.showing, s.hasNews = sketch, s.self.Incarnation+s.showings, true
+}
+
+// IsCleared reports whether the leader has the sketch that was last shown, if any.
+func (d *Sitting) IsCleared() bool {
+	return d.Sketch == nil || d.station.At(d.step).GetCleared() == d.showing
+}
+
+// Fault is empty unless the trainer's sum must be thrown away.
+func (d *Sitting) Fault() Fault {
+	d.isFaultTold = d.fault != ""
+	return d.fault
+}
+
+// FaultOr is Fault, or another if there is none. The sitting may be nil.
+func (d *Sitting) FaultOr(other Fault) Fault {
+	if d == nil {
+		return other
+	}
+	return cmp.Or(d.fault, other)
+}
+
+func (d *Sitting) serves() bool {
+	return !d.hasRisen && d.fault == "" && !d.station.member.IsPast(d.step)
+}
+
+func (d *Sitting) ask() *pb.Ask {
+	ask := &pb.Ask{Step: d.step, Serves: d.serves() && !d.station.isLeaving, Sketch: d.Sketch}
+	ask.Waits = d.waits && !ask.Serves
+	if d.State != nil {
+		ask.Base, ask.Stage = new(d.State.Step), d.State.Stage
+	}
+	if d.Sketch != nil {
+		ask.Showing = d.showing
+	}
+	return ask
+}
+
+// void ends the trainer's part.
+func (d *Sitting) void(why Fault) {
+	d.fault, d.cut, d.station.hasNews = cmp.Or(d.fault, why), nil, true
+	d.withdraw()
+}
+
+// withdraw takes back the tasks of a trainer that will do no more. Its seat fails as soon as that needs a trainer, and others
+// then compute its cells. Until then its contributions stand, and its parcels are kept.
+func (d *Sitting) withdraw() {
+	s := d.station
+	d.inbox, s.trainer.tasks = nil, slices.DeleteFunc(s.trainer.tasks, func(task *given) bool { return task.sitting == d })
+	if d.cut == nil && s.worker.NeedsTrainer(d.key, d.seat) {
+		s.worker.FailSeat(d.key, d.seat)
 	}
 }
 
-// Took may come before Done too, and says how long the trainer was at that task.
-func (s *Shift) Took(took time.Duration) { s.oldestTask().took = took }
-
-// Added may come before Done too. It says whether the trainer has given the task's microbatch up, or has done it and found no weight in it.
-func (s *Shift) Added(isLost, isWeightless bool) {
-	task := s.oldestTask()
-	task.isLost, task.isWeightless = isLost, isWeightless
+// review voids a sitting whose step has another seat for the peer. One whose seat has only ended waits for the step's outcome.
+func (d *Sitting) review() {
+	switch a := d.station.At(d.step); {
+	case d.seat == 0 || a == nil:
+	case d.fault == "" && (message.ToKey(a.Key) != d.key || (a.Seat != 0 && int(a.Seat) != d.seat)):
+		d.void(anew)
+	case d.fault != "" || d.hasRisen:
+		d.withdraw()
+	}
 }
 
-func (s *Shift) mostSize(pass Pass) float32 {
-	if pass == Backward {
-		return s.course.MostBackward
+// Rise ends the request. Its sum is gone with it, unless the trainer is now to hand that in once.
+func (d *Sitting) Rise(now time.Time) Tally {
+	if d.hasRisen, d.station.hasNews = true, true; d.Contributes || !d.isCutTold {
+		d.cut = nil
 	}
-	return s.course.MostForward
+	d.waits = d.cut != nil
+	d.withdraw()
+	d.station.settle(now)
+	return d.total
 }
 
-// Done takes the output of the oldest task, and keeps it.
-func (s *Shift) Done(now time.Time, output []byte) {
-	task := s.oldestTask()
-	m := task.microbatch
-	s.takeBack(task)
-	s.trainer.time(now, task)
-	if task.pass != Forward && !s.isRepeat(m) {
-		s.count(task)
-	}
+// ability is the trainer's for a step. It contributes only to the round that is open.
+func (s *Station) ability(key step.Key) worker.Ability {
+	d, a, schedule := s.SittingAt(key.Step), s.At(key.Step), s.member.Schedule()
 	switch {
-	case !slices.Contains(s.held, m):
-	case task.pass != Forward:
-		m.phase, m.data, m.parcel = returning, output, parcel{}
-		if m.from == nil {
-			s.release(m)
+	case d == nil || a == nil || schedule == nil || !d.serves() || !d.IsCleared() || (a.Sketched && d.Sketch == nil):
+	case d.State != nil && (d.State.Step != key.Base || d.State.Stage != a.Stage):
+	case key.Step == schedule.Step && key.Plan == schedule.Plan:
+		return worker.Contributes
+	case key.Step == schedule.Step+1:
+		return worker.Computes
+	}
+	return worker.Unable
+}
+
+// dispatch takes as many tasks from the worker as the trainer may have.
+func (s *Station) dispatch(now time.Time) {
+	for len(s.trainer.tasks) < s.MostTasks {
+		task, exists := s.worker.NextFor(s.ability)
+		if !exists {
+			return
 		}
-	case s.isLast():
-		m.phase, m.data = backward, nil
+		switch d := s.SittingAt(task.Step); {
+		case task.Kind == worker.Discard: // the trainer learns that from the end of its request
+		case task.Kind != worker.Forget:
+			d.take(now, task)
+		case d != nil && d.key == task.Key && d.seat == task.Seat:
+			d.forgotten = append(d.forgotten, uint64(task.Microbatch))
+		}
+	}
+}
+
+func (d *Sitting) take(now time.Time, task worker.Task) {
+	d.key, d.seat = task.Key, task.Seat
+	a := d.station.At(d.step)
+	switch {
+	case task.Kind == worker.Contribute:
+		d.cut, d.isCutTold, d.cutFor = &task, false, 0
+	case !task.Counts && !d.Repeats && !d.Contributes:
+		d.void(unable)
+	case task.Kind == worker.Backward:
+		d.give(now, &given{Task: task, assignment: a, pass: Backward})
+	case task.Position == int(a.Shape.Stages):
+		d.give(now, &given{Task: task, assignment: a, pass: Loss})
 	default:
-		m.phase, m.data = unrouted, output
+		d.give(now, &given{Task: task, assignment: a, pass: Forward})
 	}
 }
 
-func (s *Shift) count(task *given) {
-	m, tally := task.microbatch, &s.desk.tally
-	if task.isLost {
-		if slices.Contains(s.held, m) && task.pass == Backward {
-			s.lost, s.lostAt = s.lost+1, cmp.Or(s.lostAt, s.sourceOfGradient(m))
-			s.desk.lose(m.number)
-		}
-		return
-	}
-	if task.pass == Backward {
-		tally.Finished++
-		tally.Lost = slices.DeleteFunc(tally.Lost, func(lost uint64) bool { return lost == m.number })
-	}
-	if !s.desk.void {
-		s.hasCounted, s.hasWeight = true, s.hasWeight || !task.isWeightless
-		s.enter(&s.counted[task.pass], m.number)
-	}
+// HasTask reports whether any trainer has something new to be told.
+func (s *Station) HasTask() bool {
+	return slices.ContainsFunc(s.sittings, func(d *Sitting) bool {
+		return !d.hasRisen && (len(d.inbox) > 0 || (d.fault != "" && !d.isFaultTold) || (d.cut != nil && !d.isCutTold))
+	})
 }
 
-// sourceOfGradient is the neighbour that has sent the input of a backward pass, or 0.
-func (s *Shift) sourceOfGradient(m *microbatch) uint64 {
-	if s.isLast() {
+// Due returns, once, the serial of the contribution that the trainer should make, and the tally of its sum. The serial is 0 if there is none.
+func (d *Sitting) Due() (serial uint64, sum Tally) {
+	if d.cut == nil || d.isCutTold {
+		return 0, Tally{}
+	}
+	d.isCutTold, sum, d.sum = true, d.sum, Tally{}
+	return d.cut.Serial, sum
+}
+
+// Owed is the serial of the contribution that the trainer has been asked for, or 0. The sitting may be nil.
+func (d *Sitting) Owed() uint64 {
+	if d == nil || d.cut == nil || !d.isCutTold || !d.station.worker.Works(d.key, d.seat) {
 		return 0
 	}
-	return m.sighting.GetId()
+	return d.cut.Serial
+}
+
+// HasContributed reports whether a serial is that of the trainer's last contribution. The sitting may be nil.
+func (d *Sitting) HasContributed(serial uint64) bool {
+	return d != nil && serial != 0 && d.contributed == serial
+}
+
+// Contribution is the one that is owed, with the entry of its key. It is nil if the trainer's answers belie a weight of 0.
+func (d *Sitting) Contribution(weight float64) (c *step.Contribution, entry uint64) {
+	if weight == 0 && d.hasWeight {
+		return nil, 0
+	}
+	return d.station.worker.Contribution(*d.cut, weight), d.key.Entry
+}
+
+// Contributed says that the round has taken the contribution that is owed.
+func (d *Sitting) Contributed(now time.Time, weight float64) {
+	d.station.worker.Done(*d.cut, worker.Result{Weight: weight})
+	d.contributed, d.cut, d.hasWeight = d.cut.Serial, nil, false
+	d.station.settle(now)
+}
+
+// Withhold says that it will not be made. With isRefusal, its numbers are the cause.
+func (d *Sitting) Withhold(now time.Time, isRefusal bool) {
+	if isRefusal && d.cut != nil {
+		d.station.worker.Done(*d.cut, worker.Result{IsRefused: true})
+		d.void(refused)
+	}
+	d.void(unhanded)
+	d.station.settle(now)
 }

@@ -1,9 +1,15 @@
 package station
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/step/message"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -13,142 +19,119 @@ const (
 	downlinkShare = 0.7
 )
 
-// A parcel is the sending of one activation or gradient.
-type parcel struct {
-	sent   int // chunks
-	sentAt time.Time
-	probe  bool
-	// exposed is set once the last chunk has left, from when the receiver may have the whole.
-	exposed bool
+// A sending is a parcel on its way to a neighbour.
+type sending struct {
+	worker.Parcel
+	to      *neighbour
+	serial  uint32
+	sent    int // chunks
+	sentAt  time.Time
+	isProbe bool
 	// followedBy is the first note that was written well after the last chunk.
-	followedBy uint32
+	followedBy uint64
 }
 
 func chunks(sizeBytes int) int { return max(1, (sizeBytes+chunkBytes-1)/chunkBytes) }
 
-func (m *microbatch) isAllSent() bool { return m.parcel.sent == chunks(len(m.data)) }
+func (p *sending) isAllSent() bool { return p.sent == chunks(len(p.Data)) }
 
-// destination is the neighbour that has yet to confirm the microbatch's parcel, or nil.
-func (m *microbatch) destination() *neighbour {
-	switch m.phase {
-	case leaving:
-		return m.to
-	case returning:
-		return m.from
-	default:
-		return nil
+// enqueue puts a parcel behind those of its step, or in the place of one that it repeats.
+func (t *transport) enqueue(parcel worker.Parcel) {
+	t.parcels = t.parcels%math.MaxInt32 + 1
+	p := &sending{Parcel: parcel, to: t.meet(parcel.To.Worker), serial: t.parcels}
+	if i := slices.IndexFunc(t.outbox, func(earlier *sending) bool { return parcel.Repeats(earlier.Parcel) }); i >= 0 {
+		t.outbox[i] = p
+		return
 	}
+	i := len(t.outbox)
+	for i > 0 && t.outbox[i-1].Step > p.Step {
+		i--
+	}
+	t.outbox = slices.Insert(t.outbox, i, p)
 }
 
 // HasParcel reports whether Next may have anything.
-func (s *Station) HasParcel() bool {
-	return len(s.uplink.queues) > 0 || s.find(func(shift *Shift) bool { return slices.ContainsFunc(shift.held, (*microbatch).isUnsent) }) != nil
-}
+func (t *transport) HasParcel() bool { return len(t.uplink.queues) > 0 || len(t.outbox) > 0 }
 
-func (m *microbatch) isUnsent() bool {
-	return m.phase == unrouted || (m.destination() != nil && !m.isAllSent())
-}
-
-// Next returns what to write now on one of the connections that have room. If it has no frames, wake says when to
-// ask again, or is zero if only an event can help.
-//
-// Parcels leave one after another, since two that share a link both arrive late.
-func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, wake time.Time) {
-	if !s.HasParcel() {
+// next is Station.Next. Parcels leave one after another, since two that share a link both arrive late.
+func (t *transport) next(now time.Time, hasRoom func(hop uint64) bool, isLinkBound func(time.Time) bool) (w Write, wake time.Time) {
+	if !t.HasParcel() {
 		return w, wake
 	}
-	if s.uplink.readyAt.After(now) {
-		return w, s.uplink.readyAt
+	if t.uplink.readyAt.After(now) {
+		return w, t.uplink.readyAt
 	}
-	if w = s.uplink.nextRelayed(now, s.access.pace(), hasRoom); w.bytes > 0 {
-		s.uplink.charge(now, &w, s.access.pace())
+	if w = t.uplink.nextRelayed(now, t.access.pace(), hasRoom); w.bytes > 0 {
+		t.uplink.charge(now, &w, t.access.pace())
 		return w, wake
 	}
-	for _, shift := range s.shifts {
-		if w = shift.nextWrite(now, hasRoom, &wake); w.bytes > 0 {
-			break
+	var blocked []*neighbour
+	for i, p := range t.outbox {
+		switch n := p.to; {
+		case slices.Contains(blocked, n):
+			continue
+		case !n.hasWay() || n.isWindowFull() || !hasRoom(n.hop):
+		case !n.readyAt.After(now):
+			if p.sent == 0 {
+				p.isProbe = t.access.wantsProbe(p, isLinkBound(now))
+			}
+			return t.send(now, i), wake
+		case wake.IsZero() || n.readyAt.Before(wake):
+			wake = n.readyAt
 		}
+		blocked = append(blocked, p.to)
 	}
 	return w, wake
 }
 
-// nextWrite returns the shift's, or brings wake forward to when there may be one.
-func (s *Shift) nextWrite(now time.Time, hasRoom func(hop uint64) bool, wake *time.Time) Write {
-	for _, m := range s.inSendingOrder() {
-		if m.phase == unrouted && !s.route(now, m) {
-			continue
-		}
-		switch n := m.destination(); {
-		case !hasRoom(n.hop) || n.isWindowFull() || now.Sub(n.heardAt) > quietAfter:
-		case !n.readyAt.After(now):
-			return s.send(now, m, n)
-		case wake.IsZero() || n.readyAt.Before(*wake):
-			*wake = n.readyAt
-		}
-	}
-	return Write{}
-}
-
-// send returns the next write of a microbatch's parcel, and charges it to the uplink.
-func (s *Shift) send(now time.Time, m *microbatch, n *neighbour) Write {
-	if m.parcel.sent == 0 {
-		m.parcel.probe = s.access.wantsProbe(m, s.isLinkBound(now))
-	}
-	rate := s.access.pace()
-	if m.parcel.probe {
+// send returns the next write of a parcel in the outbox, and charges it to the uplink.
+func (t *transport) send(now time.Time, i int) Write {
+	p, rate := t.outbox[i], t.access.pace()
+	if p.isProbe {
 		rate *= probeSpeed
 	}
-	w := s.pack(now, m, n, rate)
-	if m.parcel.probe && m.isAllSent() {
+	w := t.pack(now, p, rate)
+	if p.isProbe && p.isAllSent() {
 		// If the link is no faster than was thought, its queue must drain.
-		s.uplink.readyAt = now.Add(time.Duration((probeSpeed - 1) * float64(len(m.data)) / rate * float64(time.Second)))
+		t.uplink.readyAt = now.Add(time.Duration((probeSpeed - 1) * float64(len(p.Data)) / rate * float64(time.Second)))
 	}
-	s.uplink.charge(now, &w, rate)
+	t.uplink.charge(now, &w, rate)
+	if p.isAllSent() {
+		p.Data, p.sentAt = nil, now
+		t.outbox = slices.Delete(t.outbox, i, i+1)
+		p.to.unconfirmed = append(slices.DeleteFunc(p.to.unconfirmed, func(earlier *sending) bool { return p.Repeats(earlier.Parcel) }), p)
+	}
+	if p.to.urgent {
+		t.writeNote(now, p.to, nil, false)
+	}
 	return w
 }
 
-// inSendingOrder lists the microbatches with something to send: those under way, and then by priority.
-func (s *Shift) inSendingOrder() (order []*microbatch) {
-	for _, m := range s.held {
-		if m.isUnsent() {
-			order = append(order, m)
-		}
-	}
-	const probe, underWay, waiting = 0, 1, 2
-	rank := func(m *microbatch) int {
-		switch {
-		case m.phase == unrouted || (m.phase == returning && m.parcel.sent == 0):
-			return waiting + m.priority()
-		case m.parcel.probe:
-			return probe
-		}
-		return underWay
-	}
-	slices.SortStableFunc(order, func(a, b *microbatch) int { return rank(a) - rank(b) })
-	return order
-}
-
 // pack fills a write with a parcel's next chunks, and charges it to the neighbour's downlink.
-func (s *Shift) pack(now time.Time, m *microbatch, n *neighbour, rate float64) Write {
-	w, p := Write{Hop: n.hop}, &m.parcel
-	if down := downlinkShare * float64(n.load.GetDown()); down > firstGuess/100 && !p.probe {
+func (t *transport) pack(now time.Time, p *sending, rate float64) Write {
+	n := p.to
+	w := Write{Hop: n.hop, Step: p.Step}
+	if down := downlinkShare * n.down; down > firstGuess/100 && !p.isProbe {
 		rate = min(rate, down)
 	}
-	f := s.frame(wire.Gradient, n)
-	f.Attempt, f.Group, f.Microbatch = m.ticket, uint32(len(m.data)), m.number
-	if m.phase == leaving {
-		f.Kind, f.Attempt, f.Coding = wire.Activation, m.toTicket, m.countedIn
-		if m.urgent {
-			f.Weight = 1
-		}
+	f := t.frame(wire.Activation, n)
+	if p.IsGradient {
+		f.Kind = wire.Gradient
 	}
-	for ; !m.isAllSent() && !w.isFull(rate) && !n.isWindowFull(); p.sent++ {
-		f.Chunk, f.Payload = uint32(p.sent), m.data[p.sent*chunkBytes:min(len(m.data), (p.sent+1)*chunkBytes)]
+	if p.isProbe {
+		f.Weight = 1
+	}
+	f.Plan, f.Step, f.Coding, f.Microbatch, f.Attempt, f.Group = p.Plan, p.Step, p.Entry, uint64(p.Cell), p.serial, uint32(len(p.Data))
+	for ; !p.isAllSent() && !w.isFull(rate) && !n.isWindowFull(); p.sent++ {
+		f.Chunk, f.Payload = uint32(p.sent), p.Data[p.sent*chunkBytes:min(len(p.Data), (p.sent+1)*chunkBytes)]
+		if p.sent == 0 {
+			head, _ := proto.Marshal(message.FromParcel(p.Parcel)) // it has no strings, so it cannot fail
+			f.Payload = slices.Concat(binary.AppendUvarint(nil, uint64(len(head))), head, f.Payload)
+		}
 		wrapped := n.wrap(f)
 		w.add(wrapped)
 		n.noteSent(wireBytes(wrapped))
 	}
-	p.sentAt, p.exposed = now, p.exposed || m.isAllSent()
 	n.readyAt = w.charge(now, n.readyAt, rate)
 	return w
 }

@@ -59,7 +59,10 @@ func (n *neighbour) wrap(f wire.Frame) wire.Frame {
 // unwrap reports whether a frame that has come from a hop is the neighbour's own, and opens it if it is sealed.
 func (n *neighbour) unwrap(hop uint64, f *wire.Frame) bool {
 	if hop != n.hop || !n.isRelayed() {
-		return hop == n.id
+		return hop == n.Peer
+	}
+	if !n.hasWay() {
+		return false
 	}
 	var err error
 	f.Payload, err = n.seal.aead.Open(nil, nil, f.Payload, f.AppendHead(nil))

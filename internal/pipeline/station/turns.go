@@ -42,21 +42,21 @@ func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
 
 // spareLink is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
 // little, and more would make it the last of its round. The margin is for that, as the whole run waits for a round.
-func (s *Shift) spareLink() float64 {
+func (s *Station) spareLink() float64 {
 	const margin, least = 1.3, 0.1
-	if !s.course.Pipeline.Overlap || s.usualRate == 0 {
+	if !s.Pipeline().Overlap || s.usualRate == 0 {
 		return s.access.link()
 	}
 	roundS := max(s.uplink.roundBytes[0], s.uplink.roundBytes[1]) / s.access.pace()
-	flowS := float64(s.course.Pipeline.Microbatches) / s.usualRate
+	flowS := float64(s.Pipeline().Microbatches) / s.usualRate
 	return s.access.link() * max(least, 1-margin*roundS/flowS)
 }
 
 // noteRate follows the pipeline's rate slowly. That rests on the links that stations offer, so the two would chase each other.
-func (s *Station) noteRate(rate float32) {
+func (t *transport) noteRate(rate float32) {
 	const memory = 0.9
 	if pipeline.IsPositive(rate) {
-		s.usualRate = memory*cmp.Or(s.usualRate, float64(rate)) + (1-memory)*float64(rate)
+		t.usualRate = memory*cmp.Or(t.usualRate, float64(rate)) + (1-memory)*float64(rate)
 	}
 }
 

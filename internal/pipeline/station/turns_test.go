@@ -10,7 +10,7 @@ import (
 
 func TestParcelsAndARoundShareAnUplinkWhateverEachBelievesOfIt(t *testing.T) {
 	for _, belief := range []float64{0.5, 1, 2} {
-		now, s := time.Unix(1e9, 0), New(1, 1)
+		now, s := time.Unix(1e9, 0), New(1, 1, nil)
 		s.Measure(&pb.Estimate{Up: 2e6, Down: 2e6})
 		budget, roundAt := belief*s.access.pace(), now
 		var parcels, round float64
@@ -31,7 +31,7 @@ func TestParcelsAndARoundShareAnUplinkWhateverEachBelievesOfIt(t *testing.T) {
 }
 
 func TestARoundThatBeginsStopsASlowLinesParcelsOnlyBriefly(t *testing.T) {
-	now, s := time.Unix(1e9, 0), New(1, 1)
+	now, s := time.Unix(1e9, 0), New(1, 1, nil)
 	s.Measure(&pb.Estimate{Up: 2.5e5, Down: 2.5e6, UpFilled: true})
 	for range 100 {
 		s.uplink.charge(now, &Write{bytes: 3000}, s.access.pace())

@@ -14,23 +14,23 @@ type window struct {
 
 // A mark is how much had been sent when a note was written.
 type mark struct {
-	note uint32
+	note uint64
 	sent int
 }
 
-func (w *window) mark(note uint32) {
+func (w *window) mark(note uint64) {
 	if w.sent > w.marked {
 		w.marks, w.marked = append(w.marks, mark{note, w.sent}), w.sent
 	}
 }
 
-func (w *window) echo(note uint32) {
+func (w *window) echo(note uint64) {
 	for len(w.marks) > 0 && w.marks[0].note <= note {
 		w.gone, w.marks = w.marks[0].sent, w.marks[1:]
 	}
 }
 
-func (n *neighbour) isRelayed() bool { return n.hop != n.id }
+func (n *neighbour) isRelayed() bool { return n.hop != n.Peer }
 
 func (n *neighbour) isWindowFull() bool {
 	return n.isRelayed() && n.window.sent-n.window.gone >= n.windowBytes

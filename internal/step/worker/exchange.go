@@ -58,6 +58,51 @@ func (p Parcel) Repeats(earlier Parcel) bool {
 	return p.Route == earlier.Route && p.Cell == earlier.Cell && p.IsGradient == earlier.IsGradient
 }
 
+// Without returns a request less what a parcel answers. A peer uses it for a repeated request while that parcel is on its way,
+// as the worker may no longer have it, and would compute it again.
+func (r Request) Without(p Parcel) Request {
+	switch {
+	case r.Route != Route{p.Key, p.To, p.From}:
+	case p.IsGradient:
+		r.Gradients = slices.DeleteFunc(slices.Clone(r.Gradients), func(g Wanted) bool { return g == Wanted{p.source, p.Trace} })
+	default:
+		r.Outputs = slices.Clone(r.Outputs)
+		r.Outputs.Remove(p.source)
+	}
+	return r
+}
+
+// A Slot is the place of one parcel at its receiver.
+type Slot struct {
+	// Entry is that of the step's key.
+	Entry      uint64
+	Cell       int
+	IsGradient bool
+}
+
+// Expects reports whether the worker has asked a neighbour for a parcel, and still lacks it. Others need not be read.
+func (w *Worker) Expects(slot Slot, from step.Worker) bool {
+	return slices.ContainsFunc(w.sheets, func(s *sheet) bool {
+		c := s.cells[slot.Cell]
+		return s.Entry == slot.Entry && c != nil && c.hasAsked && c.awaited().Worker == from && slot.IsGradient == (c.phase != idle)
+	})
+}
+
+// Waiting counts the parcels that wait for the trainer, and those of them that are one neighbour's activations in one step.
+func (w *Worker) Waiting(entry uint64, from step.Worker) (all, its int) {
+	for _, s := range w.sheets {
+		for _, c := range s.ready {
+			if c.data == nil {
+				continue
+			}
+			if all++; s.Entry == entry && c.phase == hasInput && c.beside[before].Worker == from {
+				its++
+			}
+		}
+	}
+	return all, its
+}
+
 // Outbox returns, once, the messages that are to be sent.
 func (w *Worker) Outbox() ([]Request, []Parcel) {
 	requests, parcels := w.requests, w.parcels
@@ -150,8 +195,18 @@ func (w *Worker) eachAwaiting(peer uint64, do func(*sheet, *cell)) {
 }
 
 // Awaited lists the peers that have yet to answer a request. Most of the time that is all its neighbours.
-func (w *Worker) Awaited() (peers []uint64) {
-	for _, s := range w.sheets {
+func (w *Worker) Awaited() []uint64 { return awaitedBy(w.sheets...) }
+
+// AwaitedIn is Awaited for one seat.
+func (w *Worker) AwaitedIn(key step.Key, seat int) []uint64 {
+	if s := w.sheet(key, seat); s != nil {
+		return awaitedBy(s)
+	}
+	return nil
+}
+
+func awaitedBy(sheets ...*sheet) (peers []uint64) {
+	for _, s := range sheets {
 		for _, c := range s.cells {
 			if c.hasAsked && !slices.Contains(peers, c.awaited().Peer) {
 				peers = append(peers, c.awaited().Peer)

@@ -81,6 +81,15 @@ func (s *sheet) advanceAll() {
 // lacks reports whether a cell's next backward pass counts.
 func (s *sheet) lacks(c *cell) bool { return s.Owes.Has(c.number) && !s.counted.Has(c.number) }
 
+func (s *sheet) hasGraphs() bool {
+	for _, c := range s.cells {
+		if c.hasGraph() {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *sheet) isClosed() bool { return s.worker.isLeaving || s.Entry <= s.worker.closedThrough }
 
 // yield promises that the seat runs no pass for a cell, until its next grant.

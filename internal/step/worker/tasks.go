@@ -36,6 +36,8 @@ type Task struct {
 	Counts bool
 	// Data is the input or the gradient. The first position reads its input from the data set.
 	Data []byte
+	// Sender is the number of the seat from which that has come.
+	Sender int
 	// Serial is that of the contribution.
 	Serial uint64
 }
@@ -59,6 +61,26 @@ type Result struct {
 // Next returns the trainer's next task, if there is one. The trainer may have several at once.
 // It has had the state after step state, and keeps each step's base until that step is discarded.
 func (w *Worker) Next(state uint64) (Task, bool) {
+	return w.NextFor(func(key step.Key) Ability {
+		if key.Base > state {
+			return Unable
+		}
+		return Contributes
+	})
+}
+
+// An Ability is what the trainer can do for a step just now.
+type Ability uint8
+
+// Each includes those before it.
+const (
+	Unable Ability = iota
+	Computes
+	Contributes
+)
+
+// NextFor is Next for a trainer that may be able to work on any of the steps.
+func (w *Worker) NextFor(ability func(step.Key) Ability) (Task, bool) {
 	if len(w.chores) > 0 {
 		chore := w.chores[0]
 		w.chores = w.chores[1:]
@@ -68,10 +90,11 @@ func (w *Worker) Next(state uint64) (Task, bool) {
 	for i, s := range w.sheets {
 		// Later steps cannot fill the window for an earlier one, which goes first in everything.
 		underWay += s.underWay
-		if s.hasFailed || s.Base > state || s.cut != nil {
+		able := ability(s.Key)
+		if s.hasFailed || able == Unable || s.cut != nil {
 			continue
 		}
-		if s.isDue() {
+		if s.isDue() && able == Contributes {
 			// A trainer that contributes once forgets the earlier steps with that.
 			wouldLoseASum := w.Once && slices.ContainsFunc(w.sheets[:i], (*sheet).hasOpenSum)
 			if s.counting == 0 && !wouldLoseASum {
@@ -99,13 +122,22 @@ func (w *Worker) Done(task Task, result Result) *step.Contribution {
 	case result.IsRefused:
 		s.fail(only(task.Cell))
 	case task.Kind == Contribute:
-		c := step.Contribution{ID: step.ID{Worker: w.id, Seat: task.Seat, Serial: task.Serial}, Cells: s.cut, Weight: result.Weight}
-		s.contributions, s.cut, w.hasNews = append(s.contributions, c), nil, true
-		return &c
+		c := w.Contribution(task, result.Weight)
+		s.contributions, s.cut, w.hasNews = append(s.contributions, *c), nil, true
+		return c
 	default:
 		s.finish(task, result)
 	}
 	return nil
+}
+
+// Contribution is what a Contribute task that is with the trainer makes, given its weight. It is nil if the seat has ended.
+func (w *Worker) Contribution(task Task, weight float64) *step.Contribution {
+	s := w.sheet(task.Key, task.Seat)
+	if s == nil {
+		return nil
+	}
+	return &step.Contribution{ID: step.ID{Worker: w.id, Seat: task.Seat, Serial: task.Serial}, Cells: s.cut, Weight: weight}
 }
 
 func (s *sheet) hasOpenSum() bool { return !s.hasFailed && (s.sum != nil || s.counting > 0) }
@@ -149,6 +181,7 @@ func (s *sheet) begin(c *cell) Task {
 	assert.That(!s.yielded.Has(c.number), "a yielded cell has no pass")
 	task := s.task(Forward, c)
 	task.Counts, task.Data = s.lacks(c), c.data
+	task.Sender = c.sender
 	switch {
 	case c.phase == hasGradient:
 		task.Kind, c.phase = Backward, backwarding

@@ -102,6 +102,28 @@ func (w *Worker) Fail() {
 	}
 }
 
+// FailSeat is Fail for one seat. The trainer may go on in other steps.
+func (w *Worker) FailSeat(key step.Key, seat int) {
+	if s := w.sheet(key, seat); s != nil {
+		s.fail(nil)
+		w.closedThrough = min(w.closedThrough, key.Entry-1)
+	}
+}
+
+// Works reports whether the worker has a seat, and has not failed in it.
+func (w *Worker) Works(key step.Key, seat int) bool { return w.sheet(key, seat) != nil }
+
+// NeedsTrainer reports whether a seat has anything in its trainer, or for it. If not, the trainer may go at no loss.
+func (w *Worker) NeedsTrainer(key step.Key, seat int) bool {
+	s := w.sheet(key, seat)
+	return s != nil && (s.sum != nil || s.cut != nil || s.running > 0 || len(s.ready) > 0 || s.hasGraphs())
+}
+
+// HasStake reports whether the worker has counted cells that an open step relies on.
+func (w *Worker) HasStake() bool {
+	return slices.ContainsFunc(w.sheets, func(s *sheet) bool { return !s.hasFailed && (s.counted != nil || s.counting > 0) })
+}
+
 // Report is all that the leader needs to know. Send it when there is news, and every so often.
 func (w *Worker) Report() step.Report {
 	report := step.Report{From: w.id, Version: w.version}

@@ -3,6 +3,7 @@ package caller
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,7 @@ type Caller struct {
 	file   *os.File // whose descriptor came with the request
 	named  string   // what the request calls that
 	seenAs string   // the trainer's path of the folder
+	ahead  []byte   // what was read beyond the request
 }
 
 // LargestRequestBytes is enough for the largest recipe.
@@ -35,7 +37,9 @@ const LargestRequestBytes = 24 << 20
 
 // Accept reads the request. It names any file that came with it as this process can.
 func (c *Caller) Accept() (request trainer.Request, err error) {
-	line, err := bufio.NewReader(io.LimitReader(c, LargestRequestBytes)).ReadBytes('\n')
+	lines := bufio.NewReader(io.LimitReader(c, LargestRequestBytes))
+	line, err := lines.ReadBytes('\n')
+	c.ahead, _ = lines.Peek(lines.Buffered()) // so many are there
 	if err != nil {
 		return request, fmt.Errorf("a request is one line of at most %d bytes. If it is a recipe, %s", LargestRequestBytes, recipe.FewerTensors)
 	}
@@ -45,6 +49,9 @@ func (c *Caller) Accept() (request trainer.Request, err error) {
 	c.adopt(&request)
 	return request, c.checkReader(request)
 }
+
+// Rest reads what follows the request.
+func (c *Caller) Rest() io.Reader { return io.MultiReader(bytes.NewReader(c.ahead), c.Conn) }
 
 // checkReader refuses a trainer that could be given files only on a disk, and would not notice if that damaged them.
 func (c *Caller) checkReader(r trainer.Request) error {

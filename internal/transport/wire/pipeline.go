@@ -2,14 +2,15 @@ package wire
 
 import "encoding/binary"
 
-// The pipeline's kinds of frame. In the first two, Attempt is the ticket, Group the size of the whole in bytes,
-// and Name joins the lives of the two ends.
+// The pipeline's kinds of frame. Name is the sender's incarnation. In the first two, Coding is the entry that opened the step,
+// Microbatch the receiver's cell, Attempt the parcel's serial, and Group its size in bytes. Chunk 0 begins with a pb.ParcelHead.
+// Weight is 1 if the sender wants to hear at once how fast it came.
 const (
-	// Activation is a chunk of a microbatch on its way forward. Its Weight is 1 if a peer that is to hand in early waits for its gradient.
+	// Activation is a chunk of a microbatch on its way forward.
 	Activation Kind = iota + 128
 	// Gradient is a chunk of an activation's gradient on its way back.
 	Gradient
-	// Note is a pb.Note. Its Chunk is 1 if it goes forward, since in a ring of two a neighbour is on both sides.
+	// Note is a pb.Note.
 	Note
 )
 

@@ -1,0 +1,58 @@
+package station
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/step/message"
+)
+
+// Report is the station's account for the leader. It is nil in a run that only averages.
+func (s *Station) Report(now time.Time) *pb.WorkReport {
+	if s.order == nil && len(s.sittings) == 0 && s.trainer.steadyS == 0 && !s.trainer.isIdle {
+		return nil
+	}
+	account := s.worker.Report()
+	for i := range account.Steps {
+		account.Steps[i].Queued += s.queued(account.Steps[i].Key)
+	}
+	report := message.FromReport(account)
+	for i, a := range account.Steps {
+		report.Steps[i].Awaited = s.worker.AwaitedIn(a.Key, a.Seat)
+		report.Steps[i].Sightings = s.sightings.under(a.Entry)
+	}
+	for _, d := range s.sittings {
+		if !s.member.IsPast(d.step) {
+			report.Asks = append(report.Asks, d.ask())
+		}
+	}
+	report.Idle, report.Leaving, report.SealKey = s.trainer.isIdle, s.isLeaving, s.sealKey.PublicKey().Bytes()
+	report.ComputeS, report.Link = float32(s.trainer.steadyS), float32(s.access.link())
+	if computeS := s.trainer.computeS(now); computeS > 0 {
+		rate, _ := s.capacity(computeS)
+		report.Rate = float32(rate)
+	}
+	return report
+}
+
+// capacity is as in pipeline.Capacity. Until the peer has had a step, only its trainer counts.
+func (s *Station) capacity(computeS float64) (rate, serviceS float64) {
+	if s.place == nil || s.Pipeline() == nil {
+		return 1 / computeS, computeS
+	}
+	return pipeline.Capacity(s.Pipeline(), int(s.place.Stage), int(s.place.Shape.GetStages()), computeS, s.spareLink())
+}
+
+// isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.
+func (s *Station) isLinkBound(now time.Time) bool {
+	computeS := s.trainer.computeS(now)
+	_, serviceS := s.capacity(computeS)
+	return serviceS > 1.7*computeS
+}
+
+// Next returns what to write now on one of the connections that have room. If it has no frames, wake says when to
+// ask again, or is zero if only an event can help.
+func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, wake time.Time) {
+	return s.next(now, hasRoom, s.isLinkBound)
+}
