@@ -291,3 +291,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A current recipe, as settings](612-a-current-recipe.md)
 - [A mixture of sources](613-a-mixture-of-sources.md)
 - [A key for code](621-a-key-for-code.md)
+- [A computer counts once](622-one-computer-counts-once.md)
+- [Steps that were computed on wrong weights](623-steps-on-wrong-weights.md)

@@ -8,6 +8,7 @@ package checkpoint
 import (
 	"bytes"
 
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -49,9 +50,11 @@ func BearsOut(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Basis,
 }
 
 // RestsOnOneMachine reports whether a production run must not export a state without the organiser's word. It takes the record's
-// entry, which may be nil. An audit is a second machine's computation, as no archive audits its own file.
+// entry, which may be nil. An audit on another computer is a second machine's computation.
 func RestsOnOneMachine(footing *pb.Footing, file *pb.Snapshot, named *pb.Checkpoint_File) bool {
-	return len(named.GetComputedBy()) < 2 && named.GetBasis() != pb.Checkpoint_BASIS_ACCEPTED && !Same(file, footing.GetAudited())
+	by := named.GetComputedBy()
+	isSeconded := Same(file, footing.GetAudited()) && (len(by) == 0 || !computer.AreOne(by[0].Host, footing.GetAuditedOn()))
+	return len(by) < 2 && named.GetBasis() != pb.Checkpoint_BASIS_ACCEPTED && !isSeconded
 }
 
 // LacksAudit reports whether an archive was to audit a step, and has not. It takes the newest that is borne out.

@@ -106,6 +106,8 @@ func (c *Coordinator) tendCheckpoints(t *term) {
 	case pause.Objection != nil:
 		c.log.Warn("the archive has computed another state than the volunteers, so the run pauses: see `swarmweave status`",
 			"stage", pause.Objection.Compared.Stage, "step", pause.Objection.Compared.Step, "difference", pause.Objection.Detail)
+	case pause.Harm != nil && pause.Harm.AstrayStage != nil:
+		c.log.Warn("steps were computed on wrong weights, so the run pauses: see `swarmweave status`", "stage", *pause.Harm.AstrayStage, "after", pause.Harm.GoodStep)
 	case pause.Harm != nil:
 		c.log.Warn("the model keeps getting worse, and a volunteer may be the cause, so the run pauses: see `swarmweave status`", "step", pause.Harm.Step)
 	default:

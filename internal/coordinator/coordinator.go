@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/coordinator/watchdog"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -33,6 +34,7 @@ type Coordinator struct {
 	log         *slog.Logger
 	dir         string
 	relayRate   float64
+	computer    *pb.Host         // nil at a loopback address
 	clock       func() time.Time // the conductor's
 	readers     readers
 	unpacking   chan struct{} // full while a large recipe is looked at
@@ -154,6 +156,9 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	go c.watchForStalls(served) // stopping can get stuck too
 
 	ctx, stop := context.WithCancel(ctx)
+	if !ledger.IsLoopback(l.Address()) {
+		c.computer = computer.This(credentials.Run())
+	}
 	server := control.NewServer(credentials)
 	c.server = server
 	server.Host(switchboard.NewBoard(ctx, c.relayRate, c.ring))

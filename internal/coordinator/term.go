@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
@@ -196,6 +197,7 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 			if report.Archive != nil {
 				c.enlist(t, s.id)
 			}
+			report.Host = computer.SeenFrom(c.computer, report.Host)
 			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Report: report}
 		}
 		t.conductor.Hear(now, arrivals...)

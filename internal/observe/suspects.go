@@ -56,12 +56,17 @@ func (r *Record) framerOf(record *pb.Guard_Record) string {
 	return ""
 }
 
-// harms says why the guard has paused the run, until the organiser resumes it.
+// harms says why the guard or a replay has paused the run, until the organiser resumes it.
 func (r *Record) harms() []string {
 	if !r.lastPlan.GetControls().GetIsHarmUnanswered() {
 		return nil
 	}
 	harm, what := r.lastPlan.Controls.Harm, "loss"
+	if harm.AstrayStage != nil {
+		return []string{fmt.Sprintf("The run is paused: two machines have replayed stage %d, and found that step %d was computed on wrong weights, as later ones may have been. "+
+			"Their gradients are in the model. Put out that step's member, which `swarmweave receipts` names, with `swarmweave revoke`. Then %s, or keep those steps, and run `swarmweave resume`.",
+			*harm.AstrayStage, harm.GoodStep+1, r.wayBackTo(harm.GoodStep))}
+	}
 	if harm.IsOfNorms {
 		what = "gradients' norm, which stands in as the trainers tell no loss,"
 	}

@@ -282,17 +282,74 @@ func (x *Checkpoints) GetDisputes() []*Checkpoints_Dispute {
 	return nil
 }
 
+// A Host marks a computer: see package computer.
+type Host struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the running kernel, which containers share.
+	Kernel uint64 `protobuf:"fixed64,1,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	// Of its installation, name and network, which outlast a boot.
+	System        uint64 `protobuf:"fixed64,2,opt,name=system,proto3" json:"system,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Host) Reset() {
+	*x = Host{}
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Host) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Host) ProtoMessage() {}
+
+func (x *Host) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Host.ProtoReflect.Descriptor instead.
+func (*Host) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_checkpoint_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Host) GetKernel() uint64 {
+	if x != nil {
+		return x.Kernel
+	}
+	return 0
+}
+
+func (x *Host) GetSystem() uint64 {
+	if x != nil {
+		return x.System
+	}
+	return 0
+}
+
 type Checkpoint_Computer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Only where the file rests on this one.
+	Host          *Host `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint_Computer) Reset() {
 	*x = Checkpoint_Computer{}
-	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +361,7 @@ func (x *Checkpoint_Computer) String() string {
 func (*Checkpoint_Computer) ProtoMessage() {}
 
 func (x *Checkpoint_Computer) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,6 +391,13 @@ func (x *Checkpoint_Computer) GetName() string {
 	return ""
 }
 
+func (x *Checkpoint_Computer) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
 type Checkpoint_File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number and the ID of the edition that its step's receipt names.
@@ -357,7 +421,7 @@ type Checkpoint_File struct {
 
 func (x *Checkpoint_File) Reset() {
 	*x = Checkpoint_File{}
-	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +433,7 @@ func (x *Checkpoint_File) String() string {
 func (*Checkpoint_File) ProtoMessage() {}
 
 func (x *Checkpoint_File) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +531,7 @@ type Checkpoints_Dispute struct {
 
 func (x *Checkpoints_Dispute) Reset() {
 	*x = Checkpoints_Dispute{}
-	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +543,7 @@ func (x *Checkpoints_Dispute) String() string {
 func (*Checkpoints_Dispute) ProtoMessage() {}
 
 func (x *Checkpoints_Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,17 +584,18 @@ var File_swarmweave_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xf7\x05\n" +
+	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xa0\x06\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x124\n" +
 	"\x05files\x18\x02 \x03(\v2\x1e.swarmweave.v1.Checkpoint.FileR\x05files\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x13\n" +
 	"\x04loss\x18\xa6\x04 \x01(\x01R\x04loss\x12\x13\n" +
-	"\x04norm\x18\xa7\x04 \x01(\x01R\x04norm\x1a.\n" +
+	"\x04norm\x18\xa7\x04 \x01(\x01R\x04norm\x1aW\n" +
 	"\bComputer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x1a\xfb\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
+	"\x04host\x18\x03 \x01(\v2\x13.swarmweave.v1.HostR\x04host\x1a\xfb\x02\n" +
 	"\x04File\x12\x19\n" +
 	"\aedition\x18\xf8\x05 \x01(\x04R\aedition\x12\x1e\n" +
 	"\n" +
@@ -564,7 +629,10 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\aDispute\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12$\n" +
-	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStepB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStep\"6\n" +
+	"\x04Host\x12\x16\n" +
+	"\x06kernel\x18\x01 \x01(\x06R\x06kernel\x12\x16\n" +
+	"\x06system\x18\x02 \x01(\x06R\x06systemB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_checkpoint_proto_rawDescOnce sync.Once
@@ -579,29 +647,31 @@ func file_swarmweave_v1_checkpoint_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_checkpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_swarmweave_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_swarmweave_v1_checkpoint_proto_goTypes = []any{
 	(Checkpoint_Basis)(0),       // 0: swarmweave.v1.Checkpoint.Basis
 	(*Checkpoint)(nil),          // 1: swarmweave.v1.Checkpoint
 	(*CheckpointsRequest)(nil),  // 2: swarmweave.v1.CheckpointsRequest
 	(*Checkpoints)(nil),         // 3: swarmweave.v1.Checkpoints
-	(*Checkpoint_Computer)(nil), // 4: swarmweave.v1.Checkpoint.Computer
-	(*Checkpoint_File)(nil),     // 5: swarmweave.v1.Checkpoint.File
-	(*Checkpoints_Dispute)(nil), // 6: swarmweave.v1.Checkpoints.Dispute
-	(*Sketch)(nil),              // 7: swarmweave.v1.Sketch
+	(*Host)(nil),                // 4: swarmweave.v1.Host
+	(*Checkpoint_Computer)(nil), // 5: swarmweave.v1.Checkpoint.Computer
+	(*Checkpoint_File)(nil),     // 6: swarmweave.v1.Checkpoint.File
+	(*Checkpoints_Dispute)(nil), // 7: swarmweave.v1.Checkpoints.Dispute
+	(*Sketch)(nil),              // 8: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_checkpoint_proto_depIdxs = []int32{
-	5, // 0: swarmweave.v1.Checkpoint.files:type_name -> swarmweave.v1.Checkpoint.File
+	6, // 0: swarmweave.v1.Checkpoint.files:type_name -> swarmweave.v1.Checkpoint.File
 	1, // 1: swarmweave.v1.Checkpoints.checkpoints:type_name -> swarmweave.v1.Checkpoint
-	6, // 2: swarmweave.v1.Checkpoints.disputes:type_name -> swarmweave.v1.Checkpoints.Dispute
-	7, // 3: swarmweave.v1.Checkpoint.File.sketch:type_name -> swarmweave.v1.Sketch
-	0, // 4: swarmweave.v1.Checkpoint.File.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	4, // 5: swarmweave.v1.Checkpoint.File.computed_by:type_name -> swarmweave.v1.Checkpoint.Computer
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 2: swarmweave.v1.Checkpoints.disputes:type_name -> swarmweave.v1.Checkpoints.Dispute
+	4, // 3: swarmweave.v1.Checkpoint.Computer.host:type_name -> swarmweave.v1.Host
+	8, // 4: swarmweave.v1.Checkpoint.File.sketch:type_name -> swarmweave.v1.Sketch
+	0, // 5: swarmweave.v1.Checkpoint.File.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	5, // 6: swarmweave.v1.Checkpoint.File.computed_by:type_name -> swarmweave.v1.Checkpoint.Computer
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_checkpoint_proto_init() }
@@ -616,7 +686,7 @@ func file_swarmweave_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_checkpoint_proto_rawDesc), len(file_swarmweave_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2312,6 +2312,7 @@ type Report struct {
 	// For a peer that nothing can dial: an address that needs a coordinator's help, and whether only to connect.
 	Detour         string `protobuf:"bytes,232,opt,name=detour,proto3" json:"detour,omitempty"`
 	DetourIsDirect bool   `protobuf:"varint,233,opt,name=detour_is_direct,json=detourIsDirect,proto3" json:"detour_is_direct,omitempty"`
+	Host           *Host  `protobuf:"bytes,235,opt,name=host,proto3" json:"host,omitempty"`
 	// How many peers it reaches only through a coordinator's relay.
 	RelayedNeighbours uint32 `protobuf:"varint,234,opt,name=relayed_neighbours,json=relayedNeighbours,proto3" json:"relayed_neighbours,omitempty"`
 	// The schedule that the peer follows. Reporting it acknowledges its plan.
@@ -2436,6 +2437,13 @@ func (x *Report) GetDetourIsDirect() bool {
 		return x.DetourIsDirect
 	}
 	return false
+}
+
+func (x *Report) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
 }
 
 func (x *Report) GetRelayedNeighbours() uint32 {
@@ -3626,8 +3634,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x1e\n" +
 	"\n" +
 	"weightless\x18\x03 \x01(\bR\n" +
-	"weightless\"\xfd\n" +
-	"\n" +
+	"weightless\"\xa7\v\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3635,7 +3642,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\"\n" +
 	"\faddress_seal\x18\xe6\x01 \x01(\fR\vaddressSeal\x12\x17\n" +
 	"\x06detour\x18\xe8\x01 \x01(\tR\x06detour\x12)\n" +
-	"\x10detour_is_direct\x18\xe9\x01 \x01(\bR\x0edetourIsDirect\x12.\n" +
+	"\x10detour_is_direct\x18\xe9\x01 \x01(\bR\x0edetourIsDirect\x12(\n" +
+	"\x04host\x18\xeb\x01 \x01(\v2\x13.swarmweave.v1.HostR\x04host\x12.\n" +
 	"\x12relayed_neighbours\x18\xea\x01 \x01(\rR\x11relayedNeighbours\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x06 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3748,20 +3756,21 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Controls)(nil),            // 47: swarmweave.v1.Controls
 	(*Measures)(nil),            // 48: swarmweave.v1.Measures
 	(*Sketch)(nil),              // 49: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 50: swarmweave.v1.Shift
-	(*Standing)(nil),            // 51: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 52: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 53: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 54: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 55: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 56: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 57: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 58: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 59: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 60: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 61: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 62: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 63: swarmweave.v1.Volunteer
+	(*Host)(nil),                // 50: swarmweave.v1.Host
+	(*Shift)(nil),               // 51: swarmweave.v1.Shift
+	(*Standing)(nil),            // 52: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 53: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 54: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 55: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 56: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 57: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 58: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 59: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 60: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 61: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 62: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 63: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 64: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3807,48 +3816,49 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	31, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
 	49, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
 	16, // 42: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	20, // 43: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 44: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 45: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 46: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	50, // 47: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	50, // 48: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	19, // 49: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	51, // 50: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	52, // 51: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 52: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 53: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 54: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 55: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 56: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 57: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 58: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 59: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	53, // 60: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	54, // 61: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	55, // 62: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	56, // 63: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 64: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 65: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	57, // 66: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 67: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 68: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 69: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 70: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	58, // 71: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	59, // 72: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	60, // 73: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	61, // 74: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 75: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	41, // 76: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	62, // 77: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	63, // 78: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 79: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	69, // [69:80] is the sub-list for method output_type
-	58, // [58:69] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	50, // 43: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	20, // 44: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 45: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 46: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 47: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	51, // 48: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	51, // 49: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	19, // 50: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	52, // 51: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	53, // 52: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 53: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 54: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 55: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 56: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 57: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 58: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 59: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 60: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	54, // 61: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	55, // 62: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	56, // 63: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	57, // 64: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 65: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 66: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	58, // 67: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 68: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 69: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 70: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 71: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	59, // 72: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	60, // 73: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	61, // 74: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	62, // 75: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 76: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	41, // 77: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	63, // 78: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	64, // 79: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 80: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	70, // [70:81] is the sub-list for method output_type
+	59, // [59:70] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

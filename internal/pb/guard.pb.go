@@ -307,9 +307,11 @@ type Harm struct {
 	From     float32 `protobuf:"fixed32,3,opt,name=from,proto3" json:"from,omitempty"`
 	To       float32 `protobuf:"fixed32,4,opt,name=to,proto3" json:"to,omitempty"`
 	// The figures are norms, as the trainers tell no loss.
-	IsOfNorms     bool     `protobuf:"varint,5,opt,name=is_of_norms,json=isOfNorms,proto3" json:"is_of_norms,omitempty"`
-	Suspects      []uint64 `protobuf:"fixed64,6,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
-	Dominant      []uint64 `protobuf:"fixed64,605,rep,packed,name=dominant,proto3" json:"dominant,omitempty"`
+	IsOfNorms bool     `protobuf:"varint,5,opt,name=is_of_norms,json=isOfNorms,proto3" json:"is_of_norms,omitempty"`
+	Suspects  []uint64 `protobuf:"fixed64,6,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
+	Dominant  []uint64 `protobuf:"fixed64,605,rep,packed,name=dominant,proto3" json:"dominant,omitempty"`
+	// It is no finding of the guard's: the stage's steps after the good one were computed on wrong weights.
+	AstrayStage   *uint32 `protobuf:"varint,606,opt,name=astray_stage,json=astrayStage,proto3,oneof" json:"astray_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *Harm) GetDominant() []uint64 {
 		return x.Dominant
 	}
 	return nil
+}
+
+func (x *Harm) GetAstrayStage() uint32 {
+	if x != nil && x.AstrayStage != nil {
+		return *x.AstrayStage
+	}
+	return 0
 }
 
 // A Sighting is what one peer of a pipeline has had from a neighbour in a step.
@@ -1340,7 +1349,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\thigh_step\x18\n" +
 	" \x01(\x04R\bhighStep\x12\x14\n" +
 	"\x05rises\x18\v \x01(\rR\x05risesB\x10\n" +
-	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\xb4\x01\n" +
+	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\xee\x01\n" +
 	"\x04Harm\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1b\n" +
 	"\tgood_step\x18\x02 \x01(\x04R\bgoodStep\x12\x12\n" +
@@ -1348,7 +1357,9 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\x02R\x02to\x12\x1e\n" +
 	"\vis_of_norms\x18\x05 \x01(\bR\tisOfNorms\x12\x1a\n" +
 	"\bsuspects\x18\x06 \x03(\x06R\bsuspects\x12\x1b\n" +
-	"\bdominant\x18\xdd\x04 \x03(\x06R\bdominant\"\xbf\x01\n" +
+	"\bdominant\x18\xdd\x04 \x03(\x06R\bdominant\x12'\n" +
+	"\fastray_stage\x18\xde\x04 \x01(\rH\x00R\vastrayStage\x88\x01\x01B\x0f\n" +
+	"\r_astray_stage\"\xbf\x01\n" +
 	"\bSighting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bbackward\x18\x02 \x01(\bR\bbackward\x12\"\n" +
@@ -1431,6 +1442,7 @@ func file_swarmweave_v1_guard_proto_init() {
 		return
 	}
 	file_swarmweave_v1_guard_proto_msgTypes[1].OneofWrappers = []any{}
+	file_swarmweave_v1_guard_proto_msgTypes[2].OneofWrappers = []any{}
 	file_swarmweave_v1_guard_proto_msgTypes[5].OneofWrappers = []any{}
 	file_swarmweave_v1_guard_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -25,8 +25,10 @@ const (
 
 // A Sketch is a few random projections of a state. Two sketches are about as far apart as their states.
 type Sketch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*Sketch_Part         `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*Sketch_Part         `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Only in that of a save or a checkpoint: the first step on the way here that was computed on other weights than its replay had, or 0.
+	AstrayStep    uint64 `protobuf:"varint,2,opt,name=astray_step,json=astrayStep,proto3" json:"astray_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *Sketch) GetParts() []*Sketch_Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Sketch) GetAstrayStep() uint64 {
+	if x != nil {
+		return x.AstrayStep
+	}
+	return 0
 }
 
 // A Part covers one kind of tensor, such as the weights or one of the optimizer's moments.
@@ -134,9 +143,11 @@ var File_swarmweave_v1_sketch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_sketch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/sketch.proto\x12\rswarmweave.v1\"\x8c\x01\n" +
+	"\x1aswarmweave/v1/sketch.proto\x12\rswarmweave.v1\"\xad\x01\n" +
 	"\x06Sketch\x120\n" +
-	"\x05parts\x18\x01 \x03(\v2\x1a.swarmweave.v1.Sketch.PartR\x05parts\x1aP\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1a.swarmweave.v1.Sketch.PartR\x05parts\x12\x1f\n" +
+	"\vastray_step\x18\x02 \x01(\x04R\n" +
+	"astrayStep\x1aP\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttolerance\x18\x02 \x01(\x02R\ttolerance\x12\x16\n" +

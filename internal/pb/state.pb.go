@@ -854,7 +854,9 @@ type Footing struct {
 	// The step of the last that it has had to go on from, unless the organiser trusts that, or 0.
 	MissedStep uint64 `protobuf:"varint,743,opt,name=missed_step,json=missedStep,proto3" json:"missed_step,omitempty"`
 	// It has run without a script, and none has begun since. So the organiser has taken the volunteers' word so far.
-	OnlyStored    bool `protobuf:"varint,744,opt,name=only_stored,json=onlyStored,proto3" json:"only_stored,omitempty"`
+	OnlyStored bool `protobuf:"varint,744,opt,name=only_stored,json=onlyStored,proto3" json:"only_stored,omitempty"`
+	// Where it found that of audited true.
+	AuditedOn     *Host `protobuf:"bytes,745,opt,name=audited_on,json=auditedOn,proto3" json:"audited_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Footing) GetOnlyStored() bool {
 		return x.OnlyStored
 	}
 	return false
+}
+
+func (x *Footing) GetAuditedOn() *Host {
+	if x != nil {
+		return x.AuditedOn
+	}
+	return nil
 }
 
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
@@ -1802,7 +1811,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
 	"\x03own\x18\x05 \x01(\bR\x03own\x12&\n" +
-	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xb2\x02\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xe7\x02\n" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
@@ -1813,7 +1822,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vmissed_step\x18\xe7\x05 \x01(\x04R\n" +
 	"missedStep\x12 \n" +
 	"\vonly_stored\x18\xe8\x05 \x01(\bR\n" +
-	"onlyStored\"\xbc\n" +
+	"onlyStored\x123\n" +
+	"\n" +
+	"audited_on\x18\xe9\x05 \x01(\v2\x13.swarmweave.v1.HostR\tauditedOn\"\xbc\n" +
 	"\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
@@ -1932,6 +1943,7 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Source_Holder)(nil),   // 17: swarmweave.v1.Source.Holder
 	(*Sketch)(nil),          // 18: swarmweave.v1.Sketch
 	(Checkpoint_Basis)(0),   // 19: swarmweave.v1.Checkpoint.Basis
+	(*Host)(nil),            // 20: swarmweave.v1.Host
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	6,  // 0: swarmweave.v1.Way.from:type_name -> swarmweave.v1.Snapshot
@@ -1944,39 +1956,40 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	19, // 7: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
 	6,  // 8: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
 	6,  // 9: swarmweave.v1.Footing.audited:type_name -> swarmweave.v1.Snapshot
-	0,  // 10: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 11: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 12: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 13: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	5,  // 14: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	7,  // 15: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
-	8,  // 16: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	18, // 17: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 18: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	4,  // 19: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
-	4,  // 20: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
-	5,  // 21: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
-	16, // 22: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Standing.Result
-	6,  // 23: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	17, // 24: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	17, // 25: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 26: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 27: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	14, // 28: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	10, // 29: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	9,  // 30: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	13, // 31: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	17, // 32: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	4,  // 33: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
-	5,  // 34: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
-	5,  // 35: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
-	10, // 36: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
-	17, // 37: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 10: swarmweave.v1.Footing.audited_on:type_name -> swarmweave.v1.Host
+	0,  // 11: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	6,  // 12: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 13: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 14: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	5,  // 15: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	7,  // 16: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	8,  // 17: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	18, // 18: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 19: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	4,  // 20: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
+	4,  // 21: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
+	5,  // 22: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
+	16, // 23: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Standing.Result
+	6,  // 24: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	17, // 25: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	17, // 26: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 27: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 28: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	14, // 29: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	10, // 30: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	9,  // 31: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	13, // 32: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	17, // 33: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	4,  // 34: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
+	5,  // 35: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
+	5,  // 36: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
+	10, // 37: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
+	17, // 38: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

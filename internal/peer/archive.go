@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/archiver"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer/core"
@@ -70,7 +71,8 @@ func (p *Peer) newArchivist() *archivist {
 	if err := a.store.LabelCompanions(); err != nil { // on a full disk, it must still serve what it has
 		a.log.Error("cannot note which edition the model's files are of; check the archive's disk, and start it again", "error", err)
 	}
-	a.archive = p.core.NewArchive(a, replica.Mandate{HasScript: p.config.Script != nil, TrustedStep: p.config.TrustedStep}, records)
+	mandate := replica.Mandate{HasScript: p.config.Script != nil, TrustedStep: p.config.TrustedStep, Host: computer.This(p.credentials.Run())}
+	a.archive = p.core.NewArchive(a, mandate, records)
 	a.copies = a.archive.Copies
 	return a
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/budget"
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer/core"
@@ -173,6 +174,7 @@ func (p *Peer) makeCore(storage member.Storage) {
 	p.core = core.New(core.Config{
 		ID: p.credentials.ID, Life: rand.Uint64() | 1, ChunkValues: vector.ChunkValues, Storage: storage, Links: shell{p}, Lines: shell{p}, Host: shell{p},
 		Folder: config.Dir, DiskLimitBytes: uint64(config.DiskBytes), Launches: config.Launches, Filler: filler, Log: config.Log,
+		Computer: computer.This(p.credentials.Run()),
 		Hello: &pb.Hello{
 			Version: release.Version, Declared: config.Declared, UpLimit: config.UpLimit, DownLimit: config.DownLimit,
 			StageMemoryBytes: config.StageMemoryBytes, NoTrainer: config.NoTrainer,

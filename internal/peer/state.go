@@ -121,7 +121,10 @@ func (c *call) save() error {
 			return err
 		}
 	}
-	file, contents, err := c.held.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch), c.checkCaller)
+	c.mu.Lock()
+	sketch := c.held.Marked(mark.Step, sketchOf(c.Sketch))
+	c.mu.Unlock()
+	file, contents, err := c.held.store.Save(input, sizeBytes, mark, sketch, c.checkCaller)
 	if err != nil {
 		if c.checkCaller() == nil {
 			c.held.conclude(c.held.Shelf.NoteFull)

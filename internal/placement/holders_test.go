@@ -63,3 +63,12 @@ func TestAnEmptyStageGetsASecondHolderButNeverTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestInProductionNoStageIsLeftToOneComputer(t *testing.T) {
+	swarm, work := alike(4, 1000, 1000), pipeline(2, 1000)
+	swarm.Peers[0].Computer, swarm.Peers[1].Computer, work.NeedsPairs = 7, 7, true
+	plan := must(Replan(Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}, swarm, work, 1))
+	if first := plan.Stages[0][0]; slices.Contains(first, 0) == slices.Contains(first, 1) {
+		t.Errorf("the plan is %v", plan)
+	}
+}

@@ -78,7 +78,22 @@ func (m *model) tally(position int, peers []int) load {
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
 	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(m.idled != nil && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
-	l.flaws += loneFlaw * count(m.work.NeedsPairs && l.servers < 2)
+	l.flaws += loneFlaw * count(m.work.NeedsPairs && !m.spanComputers(peers))
 	l.flaws += ownerlessFlaw * count(l.servers > 0 && m.allOwners > 0 && ownersOffWork == m.allOwners)
 	return l
+}
+
+// spanComputers reports whether those of some peers that serve are on two computers at least.
+func (m *model) spanComputers(peers []int) bool {
+	first := -1
+	for _, i := range peers {
+		switch p := &m.peers[i]; {
+		case !p.serves:
+		case first < 0:
+			first = i
+		case p.Computer == 0 || p.Computer != m.peers[first].Computer:
+			return true
+		}
+	}
+	return false
 }

@@ -33,6 +33,7 @@ type Peer struct {
 	Unfilled    bool    // the slower way of its link has never been full, so it may be far faster
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link
+	Computer    uint64  // and with the same non-zero Computer, one disk
 }
 
 // A Port is one link in front of several peers. Traffic among them does not cross it.
@@ -95,7 +96,7 @@ type Work struct {
 	ComputeS           float64 // one microbatch on one stage, forward and backward, at compute 1
 	// NobodyRests says that the workers' disks are all that keeps the states, as a resting peer has no copy.
 	NobodyRests bool
-	// NeedsPairs says that a stage of one cannot work for long.
+	// NeedsPairs says that a stage on one computer cannot work for long.
 	NeedsPairs bool
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
 	MovesAreFree bool

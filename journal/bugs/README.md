@@ -5,9 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
-- [Two peers on one computer pass for two machines](two-peers-on-one-computer-pass-for-two.md)
 - [Receipts that old disks have lost are not taken back from witnesses](witnesses-give-no-receipts-back.md)
-- [A lone replica's gradients count for 400 steps before a second machine checks its weights](a-lone-replicas-gradients-wait-for-no-sketch.md)
 - [A flipped sign in a pipeline counts until it is revoked](a-pipelines-flipped-sign-counts.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
@@ -60,6 +58,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [Two peers on one computer pass for two machines](two-peers-on-one-computer-pass-for-two.md)
 - [A step can be committed to one disk](three-disks-can-be-one.md)
 - [An archive's old files can keep a lone member's step on one disk](old-files-delay-a-deposit.md)
 - [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](an-ended-round-misses-a-new-archive.md)
@@ -202,6 +201,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [A lone replica's gradients count for 400 steps before a second machine checks its weights](a-lone-replicas-gradients-wait-for-no-sketch.md)
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)
 - [The survivor of a disagreement gets a checkpoint, and `export` gives it](a-disputes-survivor-is-exported.md)

@@ -1,6 +1,6 @@
 # A lone replica's gradients count for 400 steps before a second machine checks its weights
 
-**Open.** WRONG
+**Fixed**, as far as can be. WRONG
 
 **Found by** [reading](../603-attacking-the-arguments.md#a-lone-replica).
 
@@ -8,8 +8,8 @@
 
 [Storms](../601-the-storms-of-protocol-10.md) then showed it on real processes, for 56 steps. In `state-noise` 60153, one step counted even beside the archive's script, as no step waited for that.
 
-**Fixed in part.** In production, a lone member's step now waits until its deadline for a script that is one result behind. Four storms then made a lone member err 13 times, and no gradient of wrong weights counted.
+**Fix.** In production, a lone member's step now waits until its deadline for a script that is one result behind. Four storms then made a lone member err 13 times, and no gradient of wrong weights counted.
 
-**To try.** Demand a second replica's sketch in each step. Such a stage would then need another volunteer, or the script in the archive.
+Otherwise [the replay finds such steps, and the run pauses](../623-steps-on-wrong-weights.md). That page shows why they cannot be kept from committing.
 
-**Test.** `TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp`, for the part that is fixed.
+**Test.** `TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp`, and those of that page.

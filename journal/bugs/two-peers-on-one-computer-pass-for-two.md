@@ -1,6 +1,6 @@
 # Two peers on one computer pass for two machines
 
-**Open.** LOSS
+**Fixed.** LOSS
 
 **Found by** [reading](../603-attacking-the-arguments.md#what-has-no-argument).
 
@@ -8,6 +8,4 @@
 
 **Cause.** Disks and computations are counted by keys.
 
-**To try.** A mark of the host in each report. A production run could then no longer be tried on one computer without a further word.
-
-**Test.** None.
+**Fix.** [A computer counts once](../622-one-computer-counts-once.md), which names the tests, and says why virtual machines still pass.

@@ -223,10 +223,13 @@ func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 		s.file.UnauditedStep = author.UnauditedStep
 	}
 	if len(own.Sketch.GetParts()) > 0 && len(theirs.Sketch.GetParts()) > 0 { // or one key could have all replicas replay
-		s.file.Sketch = theirs.Sketch
+		s.file.Sketch = s.agreedSketch(theirs.Sketch, own.Sketch)
 	}
-	for _, p := range slices.Compact([]*Peer{author, checker}) {
-		s.file.ComputedBy = append(s.file.ComputedBy, &pb.Checkpoint_Computer{Id: p.id(), Name: p.Name})
+	s.file.ComputedBy = []*pb.Checkpoint_Computer{{Id: author.id(), Name: author.Name}}
+	if s.computerOf(author) == s.computerOf(checker) {
+		s.file.ComputedBy[0].Host = author.Host
+	} else {
+		s.file.ComputedBy = append(s.file.ComputedBy, &pb.Checkpoint_Computer{Id: checker.id(), Name: checker.Name})
 	}
 	s.since, s.check, s.take = now, nil, s.source(snapshotOf(s.step, s.file))
 	return true
@@ -244,7 +247,7 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	if s.isUnseconded() && !s.isDisputed(s.step) {
 		return false
 	}
-	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {
+	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker && !t.isLone() }) {
 		return false // it is alone no longer
 	}
 	// Equal digests need no verdict, and one on its own bytes would later pass for the checker's second computation.

@@ -93,3 +93,40 @@ func TestANewLeaderDoesNotBelieveALoneMemberFromWhichANewcomerHasDiffered(t *tes
 	s.pass(5 * time.Minute)
 	s.expectNoneSettled()
 }
+
+func TestPeersOnOneComputerAreOneComputation(t *testing.T) {
+	for _, hasScript := range []bool{false, true} {
+		s := newProduction(t, 3)
+		if hasScript {
+			s.archive(true)
+		}
+		for _, p := range s.peers {
+			p.Host = &pb.Host{Kernel: 7, System: 8}
+		}
+		s.train(420)
+		s.pass(time.Minute)
+		if s.expectNoneSettled(); !s.AwaitsSecond(0) || len(s.newest().Files[0].ComputedBy) != 1 || s.newest().Files[0].ComputedBy[0].Host.GetKernel() != 7 {
+			t.Fatalf("with a script: %v, the newest is %v", hasScript, s.newest())
+		}
+		other := s.join(0)
+		s.pass(time.Minute)
+		isOther := func(c *pb.Checkpoint_Computer) bool { return c.Id == other.Holder.Id }
+		if s.SettledStep(0) != 420 || !slices.ContainsFunc(s.newest().Files[0].ComputedBy, isOther) {
+			t.Errorf("with a script: %v, and a second computer, the newest is %v", hasScript, s.newest())
+		}
+	}
+}
+
+func TestItTakesTwoMachinesToFindStepsAstray(t *testing.T) {
+	for finders := range 3 {
+		s := newProduction(t, 2)
+		for _, p := range s.peers[:finders] {
+			p.lie = func(save *pb.Save) { save.Sketch.AstrayStep = 5 }
+		}
+		s.train(20)
+		s.takeOver()
+		if harm := s.Astray(0); (harm.GetGoodStep() == 4) != (finders == 2) || s.Astray(harm.GetStep()) != nil {
+			t.Errorf("on the word of %d, it has found %v", finders, harm)
+		}
+	}
+}

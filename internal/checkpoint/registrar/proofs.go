@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,15 +43,16 @@ func (s *stage) wayOf(p *Peer) checkpoint.Proof {
 }
 
 func (s *stage) agreed(heirs []*Peer, claim func(*Peer) checkpoint.Proof) checkpoint.Proof {
-	claims := func(peers []*Peer) (all []checkpoint.Proof) {
-		for _, p := range peers {
-			if !p.Parting {
-				all = append(all, claim(p))
-			}
-		}
-		return all
+	stays := func(p *Peer) bool { return !p.Parting }
+	byComputer := map[uint64]checkpoint.Proof{}
+	for _, p := range those(s.stock, stays) {
+		byComputer[s.computerOf(p)] = max(byComputer[s.computerOf(p)], claim(p))
 	}
-	return checkpoint.Agreed(claims(s.stock), claims(heirs))
+	var ofHeirs []checkpoint.Proof
+	for _, p := range those(heirs, stays) {
+		ofHeirs = append(ofHeirs, claim(p))
+	}
+	return checkpoint.Agreed(slices.Collect(maps.Values(byComputer)), ofHeirs)
 }
 
 // proofFor is what a peer's deletions go by. If a pipeline has lost one stage's checkpoints, it may need an older one of every stage.

@@ -44,6 +44,7 @@ type Config struct {
 type Peer struct {
 	*pb.Standing
 	Holder *pb.Source_Holder
+	Host   *pb.Host
 	Name   string
 	// Stage is the one of which it is advised, or -1.
 	Stage   int

@@ -134,14 +134,15 @@ func (s *stage) teams(step uint64) (teams []team) {
 		teams = append(teams, s.around(archive, members, step))
 	}
 	if moved := s.movedWith(step); len(members) == 1 && moved != nil {
-		teams = append(teams, team{moved.id(), members[0].id(), pb.Checkpoint_BASIS_TWO_KEYS})
+		teams = append(teams, s.checking(moved, members, pb.Checkpoint_BASIS_TWO_KEYS))
 	} else if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))
 	} else if len(members) == 1 && !members[0].leavesInDoubt() && !s.isChallenged(members[0].id(), step) && (s.hasTrained(members[0], step) || s.hasStandIn(members, step)) {
 		teams = append(teams, s.alone(members[0], step))
 	}
 	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
-	slices.SortStableFunc(teams, func(a, b team) int { return cmp.Compare(faults(a), faults(b)) })
+	areTwins := func(t team) bool { return t.isLone() && t.author != t.checker }
+	slices.SortStableFunc(teams, func(a, b team) int { return cmp.Or(first(areTwins(b), areTwins(a)), cmp.Compare(faults(a), faults(b))) })
 	return slices.DeleteFunc(append(teams, lastResort...), func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
 }
 
@@ -186,7 +187,7 @@ func (s *stage) around(archive *Peer, members []*Peer, step uint64) team {
 		return s.alone(archive, step)
 	}
 	s.rankFittest(members, step)
-	return team{archive.id(), members[0].id(), pb.Checkpoint_BASIS_ARCHIVE}
+	return s.checking(archive, members, pb.Checkpoint_BASIS_ARCHIVE)
 }
 
 // isUnseconded reports whether a production run's archive was drawn alone, and only for the save that may end a dispute.
@@ -206,11 +207,11 @@ func (s *stage) pair(members []*Peer, step uint64) team {
 	s.rankFittest(members, step)
 	weighs := weighty(s.receipts[step])
 	author := slices.MinFunc(members, func(a, b *Peer) int { return cmp.Or(faults(a)-faults(b), first(weighs[a.id()], weighs[b.id()])) })
-	checker := members[slices.IndexFunc(members, func(p *Peer) bool { return p != author })]
-	if checker.Full { // it could not take the other's file
-		author, checker = checker, author
+	t := s.checking(author, those(members, func(p *Peer) bool { return p != author }), pb.Checkpoint_BASIS_TWO_KEYS)
+	if find(members, t.checker).Full { // it could not take the other's file
+		t.author, t.checker = t.checker, t.author
 	}
-	return team{author.id(), checker.id(), pb.Checkpoint_BASIS_TWO_KEYS}
+	return t
 }
 
 // weighty has the members that had weight in a step.
@@ -222,7 +223,7 @@ func weighty(receipt *pb.Receipt) map[uint64]bool {
 	return weighs
 }
 
-// hasCompany reports whether a member of the step other than this one is there, or lately was. Of a step without members, as a
+// hasCompany reports whether a member of the step is there on another computer, or lately was. Of a step without members, as a
 // rollback is, any replica is one.
 func (s *stage) hasCompany(now time.Time, id uint64) bool {
 	members := slices.Collect(maps.Keys(weighty(s.receipts[s.step])))
@@ -234,7 +235,7 @@ func (s *stage) hasCompany(now time.Time, id uint64) bool {
 		if !isHeard {
 			at = s.bornAt
 		}
-		return other != id && !s.isPassedOver(other) && now.Sub(at) < goneAfter
+		return other != id && !s.shareComputer(id, other) && !s.isPassedOver(other) && now.Sub(at) < goneAfter
 	})
 }
 

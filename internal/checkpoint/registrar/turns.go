@@ -89,7 +89,7 @@ func (s *stage) appointCustodians() {
 		lacked := lacks(p, s.floor) + lacks(p, s.newest().GetStep())
 		return []int{unless(p.Archive), unless(!s.faults[p.id()].lapsed), unless(p.Holder.Address != ""), lacked, s.burden(p, serves(p)), unless(serves(p))}
 	})
-	fit = fit[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
+	fit = s.spread(fit)[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
 	for _, p := range those(fit, func(p *Peer) bool { return !serves(p) && !s.view.Incomplete }) {
 		s.wear[p.id()] += handoverStates * float64(s.stateBytes())
 	}

@@ -25,6 +25,8 @@ type Mandate struct {
 	HasScript, IsRefused bool
 	// TrustedStep is that of a volunteers' checkpoint up to which they do without the audit.
 	TrustedStep uint64
+	// Host is where it runs.
+	Host *pb.Host
 }
 
 // Stand gives an archive's replica the footing of its last life, which may be nil, and the way to store the next for good.
@@ -103,7 +105,7 @@ func (r *Replica) trusts(w way) bool {
 // trust notes a checkpoint that the archive has found like its own state. If that fails, it has fewer to replay from, or to export.
 func (r *Replica) trust(file *shelf.Item) {
 	_ = r.refoot(func(next *pb.Footing) {
-		if next.Audited = file.Snapshot; !isSound(file.Named) { // no replay begins with it
+		if next.Audited, next.AuditedOn = file.Snapshot, r.footing.mandate.Host; !isSound(file.Named) { // no replay begins with it
 			return
 		}
 		if next.Trusted = file.Snapshot; next.UnauditedStep == 0 {

@@ -258,7 +258,10 @@ func (r *Replica) Loaded(leg Leg) {
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
 	if leg.why == wrong || leg.why == drifted {
-		r.lineage.soundFrom = r.lineage.number
+		r.lineage.soundFrom, r.astrayStep = r.lineage.number, 0
+	}
+	if leg.File != nil {
+		r.astrayStep = cmp.Or(r.astrayStep, leg.File.Save.GetSketch().GetAstrayStep())
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step, leg.File)

@@ -40,6 +40,7 @@ type Replica struct {
 	trainer    Trainer
 	heardAt    time.Time
 	movedAfter uint64
+	astrayStep uint64 // see noteBase
 	lineage    lineage
 	journey    journey
 	duty       duty
@@ -244,5 +245,6 @@ func (r *Replica) stateBytes() (most uint64) {
 func (r *Replica) noteMove(to *pb.Position) {
 	if was := r.trainer.At; was != nil && to != nil && was.Stage != to.Stage {
 		r.movedAfter = max(r.goal().GetStep(), to.Step) // 0 before the first step, when moves are free
+		r.astrayStep = 0
 	}
 }

@@ -78,6 +78,7 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 		return false, false
 	}
 	r.endHandover()
+	r.noteBase(receipt)
 	isReplayed := r.journey.isAgain && r.lineage.toldUpTo < step
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
 	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {

@@ -71,7 +71,9 @@ func (s *stage) callAttendants(now time.Time) {
 		}
 		if role != noRole {
 			attending, seat.keeper = attending+1, seat.keeper || disks < commit.Copies
-			inGroup[seat.group]++
+			if !seat.sharesComputer { // or it might take the place of the only second disk
+				inGroup[seat.group]++
+			}
 		} else if !seat.isMember() {
 			seat.gone = nil // a cut may have severed it
 		}
@@ -110,7 +112,7 @@ func (s *seat) isAtHand(now time.Time) bool {
 // stage of two would wait out the deadline, and abort, for one wild gradient.
 func (s *stage) mayLendDisk(now time.Time, seat *seat) bool {
 	isRefused := seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && !seat.isOutForUnnamedInput()
-	return isRefused && s.isProduction() && !s.archives.CountFor(now, s.archived()) && seat.isAtHand(now) && s.mayWitness(seat)
+	return isRefused && s.isProduction() && !s.archives.CountFor(now, s.archived(), s.memberComputers()) && seat.isAtHand(now) && s.mayWitness(seat)
 }
 
 // mayWitness leaves out a peer that needs its link to catch up.

@@ -98,7 +98,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		}
 		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
-				Standing: standing, Holder: v.way(), Name: v.name, Stage: c.advisedStage(v),
+				Standing: standing, Holder: v.way(), Host: v.last.Host, Name: v.name, Stage: c.advisedStage(v),
 				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt), Moving: max(0, c.plans.StageOf(v.id)) != c.advisedStage(v),
 			})
 		}
@@ -107,7 +107,9 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		holder := &pb.Source_Holder{Id: id, Address: report.Address}
 		view.Incomplete = view.Incomplete || len(report.Archive.Stages) < len(c.stages)
 		for stage, standing := range report.Archive.Stages[:min(len(report.Archive.Stages), len(c.stages))] {
-			view.Peers = append(view.Peers, &registrar.Peer{Standing: standing, Holder: holder, Name: identity.ArchiveName, Stage: stage, Archive: true, Up: boundless, Down: boundless})
+			view.Peers = append(view.Peers, &registrar.Peer{
+				Standing: standing, Holder: holder, Host: report.Host, Name: identity.ArchiveName, Stage: stage, Archive: true, Up: boundless, Down: boundless,
+			})
 		}
 	}
 	for _, report := range c.archives.Absent(now) {

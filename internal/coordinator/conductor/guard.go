@@ -191,14 +191,14 @@ func (s *stage) noteGuard(receipt *pb.Receipt) {
 	}
 }
 
-// Harm returns what a stage's guard has found, for which the run should pause, or nil. It is returned until the controls have it.
+// Harm returns what a stage's guard or a replay has found, for which the run should pause, or nil. It is returned until the controls have it.
 func (c *Conductor) Harm() *pb.Harm {
 	for _, s := range c.stages {
 		if harm := s.last.GetGuard().GetHarm(); harm.GetStep() > c.controls.GetHarm().GetStep() && !c.controls.GetUnguarded() {
 			return harm
 		}
 	}
-	return nil
+	return c.registrar.Astray(c.controls.GetHarm().GetStep())
 }
 
 // noteSuspensions has those of every stage's last receipt hold.

@@ -22,7 +22,12 @@ func (s *stage) appointKeepers(now time.Time) {
 			})
 		}
 	}
-	for _, i := range keepers.Appoint(members, s.round.IsSettled()) {
+	appointed := keepers.Appoint(members, s.round.IsSettled())
+	isTwin := func(m keepers.Member) bool { return s.seats[m.Seat].disk(now) != s.seats[m.Seat].ownDisk(now) }
+	if slices.ContainsFunc(members, isTwin) { // those may all be on one computer
+		appointed = append(appointed, keepers.Appoint(slices.DeleteFunc(members, isTwin), s.round.IsSettled())...)
+	}
+	for _, i := range appointed {
 		s.seats[i].keeper = true
 	}
 	isShort := s.count(func(seat *seat) bool { return seat.isMember() && seat.disk(now) >= warrant.Awaited }) < commit.Copies

@@ -39,6 +39,7 @@ type script struct {
 type leader struct{ *Conductor }
 
 type scriptedPeer struct {
+	host        *pb.Host
 	hello       *pb.Hello
 	name        string
 	address     string
@@ -125,7 +126,7 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 
 func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	p.reports++
-	r := &pb.Report{Life: 1 + p.restarts, Leaving: p.leaving, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Shift: p.shift, Miss: p.miss}
+	r := &pb.Report{Life: 1 + p.restarts, Leaving: p.leaving, Number: p.reports, Address: p.address, Host: p.host, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Shift: p.shift, Miss: p.miss}
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress

@@ -75,11 +75,11 @@ func (s *stage) awaitedArchive() *pb.Volunteer {
 	return nil
 }
 
-// needsSecondSketch reports whether only one key vouches for the step's weights, while there is time to wait for an
+// needsSecondSketch reports whether only one computer vouches for the step's weights, while there is time to wait for an
 // archive's script that is applying the last result.
 func (s *stage) needsSecondSketch() bool {
 	hasVoted := func(seat *seat) bool { return s.ballot.Of(seat.id) != nil }
-	return s.isProduction() && s.elapsed(s.tickedAt) < s.deadline && s.count(hasVoted) == 1
+	return s.isProduction() && s.elapsed(s.tickedAt) < s.deadline && len(s.computersOf(hasVoted)) == 1
 }
 
 // countVotes brings the tally up to date.

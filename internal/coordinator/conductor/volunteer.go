@@ -58,25 +58,26 @@ type volunteer struct {
 	pursuit    pursuit.Pursuit
 	sitsOut    sittingOut
 
-	overdue       bool          // it was dropped as slow, and has not finished a step since
-	handedInFor   uint64        // the last step that had its hand-in
-	missedStep    uint64        // the last for which it handed in too late
-	lateIn        uint64        // the step during which it did
-	liftedIn      uint64        // the last step in which its hold was lifted
-	lateBy        time.Duration // its last hand-in, after the stage's first
-	wasAwayFor    time.Duration // the length of its last quiet spell
-	patient       bool          // it is one of many that the conductor has lost
-	returning     bool          // it was away when the last result was committed
-	pull          float64       // the weight of its last hand-in times its norm
-	hardness      hardness      // of its parts
-	weightless    bool          // its last weight was 0
-	absent        bool          // it let a deadline pass, and has not handed in on time since
-	disputed      int           // how often it has disputed results, since a step last committed without that
-	slowToSync    bool          // its disk has held a round up, and has kept no result since
-	onNoticeUntil uint64        // a step: see blameLastKeeper
-	suspended     string        // why, while it is
-	revoked       bool
-	quarantined   bool // its link cannot meet the deadline
+	overdue        bool          // it was dropped as slow, and has not finished a step since
+	handedInFor    uint64        // the last step that had its hand-in
+	missedStep     uint64        // the last for which it handed in too late
+	lateIn         uint64        // the step during which it did
+	liftedIn       uint64        // the last step in which its hold was lifted
+	lateBy         time.Duration // its last hand-in, after the stage's first
+	wasAwayFor     time.Duration // the length of its last quiet spell
+	patient        bool          // it is one of many that the conductor has lost
+	returning      bool          // it was away when the last result was committed
+	pull           float64       // the weight of its last hand-in times its norm
+	hardness       hardness      // of its parts
+	weightless     bool          // its last weight was 0
+	absent         bool          // it let a deadline pass, and has not handed in on time since
+	disputed       int           // how often it has disputed results, since a step last committed without that
+	slowToSync     bool          // its disk has held a round up, and has kept no result since
+	onNoticeUntil  uint64        // a step: see blameLastKeeper
+	suspended      string        // why, while it is
+	revoked        bool
+	sharesComputer bool // with another seat of its stage
+	quarantined    bool // its link cannot meet the deadline
 }
 
 func (c *commons) volunteer(now time.Time, id uint64) *volunteer {

@@ -38,6 +38,7 @@ func (s *seat) mayKeep(now time.Time) bool {
 
 // awaitMachines notes why the round may not begin, if it has not.
 func (s *stage) awaitMachines(now time.Time) {
+	s.noteSharers()
 	was := s.awaits
 	if s.awaits = ""; !s.started() && s.count((*seat).Known) == 0 {
 		s.awaits = cmp.Or(s.whyTooFewDisks(now, 0), s.whyUnseconded())
@@ -63,10 +64,15 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	if why := s.archives.Unready(now, s.archived()); why != "" {
 		return "fewer than three of its peers can keep a result, and " + why
 	}
-	disks := more + s.count(func(seat *seat) bool { return seat.mayKeep(now) })
+	mayKeep := func(seat *seat) bool { return seat.mayKeep(now) }
+	computers := s.computersOf(mayKeep)
+	disks := more + len(computers)
 	hasNobody := disks == 0 // no hand-in will come, and the stage is given others
-	if !s.isProduction() || hasNobody || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived()) {
+	if !s.isProduction() || hasNobody || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived(), computers) {
 		return ""
+	}
+	if s.count(mayKeep) > 1 || s.archives.CountFor(now, s.archived(), nil) {
+		return "a production run keeps each step on two computers, and all that could keep this one share one: add a volunteer or an archive on another"
 	}
 	cure := "add a volunteer"
 	if s.hasState() || s.archived().HasStart {

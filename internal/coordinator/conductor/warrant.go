@@ -22,6 +22,7 @@ func (s *stage) objectTo(now time.Time, commitment *pb.Receipt) *warrant.Objecti
 
 // evidence goes by the very latest news, which the round hears only at its next review, and not at all once it is decided.
 func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
+	s.noteSharers()
 	peers := each(s.peers, func(seat *seat) warrant.Peer {
 		return warrant.Peer{
 			Name: seat.name, IsMember: seat.isMember(), IsGone: seat.isLost(now), Holds: seat.works() && seat.holds(),
@@ -34,6 +35,8 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	}
 	if evidence.WantsArchive() {
 		evidence.Archive = s.deposit(now, commitment)
+		synced := s.computersOf(func(seat *seat) bool { return seat.disk(now) == warrant.Synced })
+		evidence.IsDepositBeside = !s.archives.HaveApart(now, commitment, synced)
 		evidence.HasOldDeposit = commitment.Deposited && !s.archives.Have(now, commitment)
 	}
 	return evidence
@@ -52,7 +55,7 @@ func (s *seat) isLost(now time.Time) bool {
 	return (s.gone != nil && !s.isPresumed()) || s.silence(now) != nil
 }
 
-func (s *seat) disk(now time.Time) warrant.Disk {
+func (s *seat) ownDisk(now time.Time) warrant.Disk {
 	isNamed := s.hasKept() || (s.attends() && s.progress.GetOnDisk())
 	isSlow := s.download.lagging && !s.holds()
 	switch {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -32,12 +33,15 @@ type Stage struct {
 }
 
 // Have reports whether an archive has lately said that a commitment's result is on its disk.
-func (a *Archives) Have(now time.Time, r *pb.Receipt) bool {
+func (a *Archives) Have(now time.Time, r *pb.Receipt) bool { return a.HaveApart(now, r, nil) }
+
+// HaveApart is the same for the archives that are on none of some computers.
+func (a *Archives) HaveApart(now time.Time, r *pb.Receipt, computers []uint64) bool {
 	isResult := func(named *pb.Snapshot) bool {
 		return named.GetStep() == r.Step && named.GetStage() == r.Stage && bytes.Equal(named.GetDigest(), r.Digest)
 	}
-	for _, report := range a.Heard(now, commit.SilentAfter) {
-		if slices.ContainsFunc(report.Archive.Deposits, isResult) {
+	for id, report := range a.Heard(now, commit.SilentAfter) {
+		if a.isApart(id, computers) && slices.ContainsFunc(report.Archive.Deposits, isResult) {
 			return true
 		}
 	}
@@ -72,8 +76,14 @@ func (a *Archives) Unready(now time.Time, s Stage) (why string) {
 	return why
 }
 
-// CountFor reports whether any archive is to take a stage's results.
-func (a *Archives) CountFor(now time.Time, s Stage) bool { return len(a.keepersOf(now, s)) > 0 }
+// CountFor reports whether any archive is to take a stage's results, and is on none of some computers.
+func (a *Archives) CountFor(now time.Time, s Stage, computers []uint64) bool {
+	return slices.ContainsFunc(a.keepersOf(now, s), func(id uint64) bool { return a.isApart(id, computers) })
+}
+
+func (a *Archives) isApart(id uint64, computers []uint64) bool {
+	return !slices.Contains(computers, computer.Of(id, a.heard[id].GetHost()))
+}
 
 func describe(id uint64, trouble string) string {
 	return fmt.Sprintf("the archive %s. To go on without it for good, run `swarmweave revoke %s`", trouble, identity.FormatID(id))

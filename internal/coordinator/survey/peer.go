@@ -17,6 +17,8 @@ type Peer struct {
 	Report *pb.Report // its latest
 	Stage  int        // whose orders it follows, or -1
 	Hazard float64
+	// Computer is 0 if it has its own.
+	Computer uint64
 
 	Reachable, Aggregates bool
 	Weightless            bool // its last weight was 0, or it is only there to aggregate
@@ -42,6 +44,7 @@ func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placemen
 	return placement.Peer{
 		ID: p.ID, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !slower.Limited, Hazard: p.Hazard,
 		Reachable: p.Reachable, Aggregates: p.Aggregates, OffWork: p.OffWork, Silent: p.Silent,
+		Computer:    p.Computer,
 		MemoryBytes: float64(p.Hello.GetStageMemoryBytes()),
 		Contributes: !p.Weightless && !p.OffWork,
 		Paused:      p.OffWork && (p.Report.GetHasTrainer() || p.hasState()),

@@ -11,7 +11,7 @@ import (
 type Disk uint8
 
 const (
-	// NoDisk is that of a peer that is gone, has no room, is not sent the result, or has shown that it cannot keep one by the deadline.
+	// NoDisk is that of a peer that is gone, has no room, shares a better one's computer, is not sent the result, or has shown that it cannot keep one by the deadline.
 	NoDisk Disk = iota
 	// Slow has room, but is not likely to have the result by the deadline.
 	Slow
@@ -62,7 +62,7 @@ const LeastDisks = 2
 // isOnTwoMachines counts any number of archives as one disk.
 func isOnTwoMachines(s Stage) *Objection {
 	disks := s.disks(Synced)
-	if s.Receipt.Deposited {
+	if s.Receipt.Deposited && !s.IsDepositBeside {
 		disks++
 	}
 	if s.IsProduction && disks < LeastDisks {

@@ -31,7 +31,9 @@ type Stage struct {
 	Archive string
 	// HasOldDeposit says that the receipt counts on an archive that has not lately said that it has the result.
 	HasOldDeposit bool
-	BoundsNorms   bool
+	// IsDepositBeside says that no archive has it but on the computer of a peer that does.
+	IsDepositBeside bool
+	BoundsNorms     bool
 	// IsProduction says that no step may rest on one disk.
 	IsProduction bool
 }

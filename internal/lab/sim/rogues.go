@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/lab/forgery"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -180,8 +181,13 @@ func (r *rogue) loss() float32 {
 
 // pauseFor does as package coordinator does. The organiser resumes the run, and puts nobody out.
 func (w *world) pauseFor(harm *pb.Harm) {
-	w.say("world", "the run is paused, as the loss has risen from %g to %g", harm.From, harm.To)
-	if r := w.rogue; r.vice != ruins || !slices.ContainsFunc(harm.Suspects, func(id uint64) bool { return w.byID[id] == r.machine }) {
+	w.say("world", "the run is paused for %v", harm)
+	if stage := harm.AstrayStage; stage != nil {
+		truth, shown := w.judge.modelAfter(*stage, harm.GoodStep), w.ledger.receipt(int(*stage), harm.GoodStep+1).GetSketch()
+		if !drift.Between(truth.sketch(), shown).Diverged() {
+			w.judge.violate(noneWronged, "the run is paused for %v, though that step was computed on the true state", harm)
+		}
+	} else if r := w.rogue; r.vice != ruins || !slices.ContainsFunc(harm.Suspects, func(id uint64) bool { return w.byID[id] == r.machine }) {
 		w.judge.violate(noneWronged, "the run is paused for %v", harm)
 	}
 	w.controls = controls.Change{Harm: harm}.After(w.controls)

@@ -133,7 +133,7 @@ func (t *trainer) save(of replica.Computation, m model) {
 	p := t.peer
 	if saved := t.write(m); saved != nil {
 		p.w.judge.saved(p, m, saved.File.(*file))
-		t.held.AddSaved(of, saved, t.sketch(m))
+		t.held.AddSaved(of, saved, saved.File.(*file).save.Sketch)
 		p.core.Announce()
 	}
 }
@@ -146,7 +146,7 @@ func (t *trainer) write(m model) *shelf.Item {
 	digest := fingerprint.Digest()
 	history := p.w.ledger.receipt(int(m.at.Stage), m.at.Step).GetHistory()
 	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, History: history, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
-	if f.save = (&pb.Save{Snapshot: f.snapshot, Sketch: t.sketch(m)}); !f.keep() {
+	if f.save = (&pb.Save{Snapshot: f.snapshot, Sketch: t.held.Marked(m.at.Step, t.sketch(m))}); !f.keep() {
 		t.held.Shelf.NoteFull(p.clock())
 		return nil
 	}

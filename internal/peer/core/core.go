@@ -104,6 +104,8 @@ type Config struct {
 	Host        Host
 	// Hello is what the volunteer has chosen, as each leader is told.
 	Hello *pb.Hello
+	// Computer is nil for one that has its own.
+	Computer *pb.Host
 	// Folder is where its files are, for messages. DiskLimitBytes is 0 if the volunteer has set none.
 	Folder         string
 	DiskLimitBytes uint64

@@ -52,7 +52,7 @@ func (c *Core) Report(now time.Time) *pb.Report {
 // account is all of a report but for the traffic and the microbatches.
 func (c *Core) account(now time.Time) *pb.Report {
 	c.number++
-	report := &pb.Report{Life: c.config.Life, Number: c.number, Address: c.Address, Seen: c.Seen.Latest(), SeenPlan: c.Seen.Plan()}
+	report := &pb.Report{Life: c.config.Life, Number: c.number, Address: c.Address, Host: c.config.Computer, Seen: c.Seen.Latest(), SeenPlan: c.Seen.Plan()}
 	report.Refusal = c.State.whyOut()
 	report.Leaving = c.IsLeaving() || report.Refusal != ""
 	c.Member.Report(now, report)

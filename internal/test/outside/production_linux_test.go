@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 // No step and no export of a production run rests on one machine.
@@ -94,6 +95,35 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 	s.finish(ben, cyd)
 	s.awaitExportable()
 	s.wantExport(s.step)
+	s.awaitStatus("found that step 2 was computed on wrong weights")
+	s.say("rewind", "--dir=run", "--to=1", "--yes")
+	s.say("resume", "--dir=run")
+	s.step++
+	s.truth[s.step] = s.truth[1]
+	s.wantNewcomerTrue("dan")
+}
+
+func TestTwoPeersOnOneComputerWaitForAnother(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	m := newMachines(t, 3)
+	s := newRun(t, m[0].at(7300), "--coordinators=1")
+	s.coordinator = s.start(m[0].start, "coordinator", "--dir=run")
+	enlist := func(on *machine, name, port string) *learner {
+		l := &learner{volunteer: s.startPeer(on.start, name, 2, "--port="+port, "--no-ask-router")}
+		s.await(l.volunteer, "placed", func(status trainer.Status) bool { return status.Joined && status.Reachable })
+		testkit.Must(l.CheckRecipe(s.ctx, learnersRecipe))
+		return l
+	}
+	ada, ben := enlist(m[1], "ada", "7400"), enlist(m[1], "ben", "7401")
+	s.follow(ben)
+	awaitCommit := s.trainLater(ada)
+	s.awaitStatus("all that could keep this one share one")
+	cyd := enlist(m[2], "cyd", "7400")
+	awaitCommit(ben, cyd)
+	s.train(2, ada, ben, cyd)
+	s.wantTrue(ada, ben, cyd)
 }
 
 func TestAMemberAndTheArchivesScriptAreTwoComputations(t *testing.T) {

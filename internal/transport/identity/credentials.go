@@ -48,6 +48,9 @@ func NewStranger(pin Pin) (*Credentials, error) {
 	return newCredentials(pin, key, certificate)
 }
 
+// Run names the run, the same for all its parties.
+func (c *Credentials) Run() string { return c.pin.Fingerprint() }
+
 // Enrolled returns the peer that a stranger becomes with the certificate it got from SignPeer.
 func (c *Credentials) Enrolled(certificate []byte) (*Credentials, error) {
 	enrolled, err := newCredentials(c.pin, c.key, certificate)

@@ -1,0 +1,47 @@
+// Package computer tells whether two peers share a computer, whose disk and processor a production run counts once.
+package computer
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"os"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// This returns the marks of the computer that the process runs on. They are hashed with the run's name, so they say nothing
+// outside it. Only Linux has the files and the link. Elsewhere the host's name is all that tells.
+func This(run string) *pb.Host {
+	name, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	installation, _ := os.ReadFile("/etc/machine-id")
+	network, _ := os.Readlink("/proc/self/ns/net")
+	return &pb.Host{Kernel: mark(run, cmp.Or(string(boot), name)), System: mark(run, name, string(installation), network)}
+}
+
+func mark(parts ...string) uint64 {
+	sum := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// SeenFrom returns a peer's marks as a leading coordinator counts them. A run is rehearsed on the leader's own computer: each
+// network namespace there stands for a computer, and so does each peer if the leader is nil, as that of a loopback address is.
+func SeenFrom(leader, peer *pb.Host) *pb.Host {
+	switch {
+	case leader == nil || peer == nil:
+		return nil
+	case peer.Kernel == leader.Kernel:
+		return &pb.Host{Kernel: peer.System, System: peer.System}
+	}
+	return peer
+}
+
+// Of names a peer's computer. One without marks has its own.
+func Of(id uint64, host *pb.Host) uint64 { return cmp.Or(host.GetKernel(), id) }
+
+// AreOne compares marks that may be of different times, as the kernel's changes with each boot.
+func AreOne(a, b *pb.Host) bool {
+	return a != nil && b != nil && (a.Kernel == b.Kernel || a.System == b.System)
+}
