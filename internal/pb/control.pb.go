@@ -2356,6 +2356,7 @@ type Report struct {
 	// For a peer that nothing can dial: an address that needs a coordinator's help, and whether only to connect.
 	Detour         string `protobuf:"bytes,232,opt,name=detour,proto3" json:"detour,omitempty"`
 	DetourIsDirect bool   `protobuf:"varint,233,opt,name=detour_is_direct,json=detourIsDirect,proto3" json:"detour_is_direct,omitempty"`
+	Host           *Host  `protobuf:"bytes,235,opt,name=host,proto3" json:"host,omitempty"`
 	// How many peers it reaches only through a coordinator's relay.
 	RelayedNeighbours uint32 `protobuf:"varint,234,opt,name=relayed_neighbours,json=relayedNeighbours,proto3" json:"relayed_neighbours,omitempty"`
 	// The schedule that the peer follows. Reporting it acknowledges its plan.
@@ -2482,6 +2483,13 @@ func (x *Report) GetDetourIsDirect() bool {
 		return x.DetourIsDirect
 	}
 	return false
+}
+
+func (x *Report) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
 }
 
 func (x *Report) GetRelayedNeighbours() uint32 {
@@ -3685,7 +3693,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x1e\n" +
 	"\n" +
 	"weightless\x18\x03 \x01(\bR\n" +
-	"weightless\"\xac\v\n" +
+	"weightless\"\xd6\v\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3693,7 +3701,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\"\n" +
 	"\faddress_seal\x18\xe6\x01 \x01(\fR\vaddressSeal\x12\x17\n" +
 	"\x06detour\x18\xe8\x01 \x01(\tR\x06detour\x12)\n" +
-	"\x10detour_is_direct\x18\xe9\x01 \x01(\bR\x0edetourIsDirect\x12.\n" +
+	"\x10detour_is_direct\x18\xe9\x01 \x01(\bR\x0edetourIsDirect\x12(\n" +
+	"\x04host\x18\xeb\x01 \x01(\v2\x13.swarmweave.v1.HostR\x04host\x12.\n" +
 	"\x12relayed_neighbours\x18\xea\x01 \x01(\rR\x11relayedNeighbours\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x06 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3809,21 +3818,22 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Controls)(nil),            // 49: swarmweave.v1.Controls
 	(*Measures)(nil),            // 50: swarmweave.v1.Measures
 	(*Sketch)(nil),              // 51: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 52: swarmweave.v1.Shift
-	(*WorkReport)(nil),          // 53: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 54: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 55: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 56: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 57: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 58: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 59: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 60: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 61: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 62: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 63: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 64: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 65: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 66: swarmweave.v1.Volunteer
+	(*Host)(nil),                // 52: swarmweave.v1.Host
+	(*Shift)(nil),               // 53: swarmweave.v1.Shift
+	(*WorkReport)(nil),          // 54: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 55: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 56: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 57: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 58: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 59: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 60: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 61: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 62: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 63: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 64: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 65: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 66: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 67: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3872,49 +3882,50 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	51, // 43: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
 	37, // 44: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
 	16, // 45: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	20, // 46: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 47: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 48: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 49: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	52, // 50: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	52, // 51: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	53, // 52: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	19, // 53: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	54, // 54: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	55, // 55: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 56: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 57: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 58: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 59: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 60: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 61: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 62: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 63: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	56, // 64: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	57, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	58, // 66: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	59, // 67: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 68: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 69: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	60, // 70: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 71: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 72: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 73: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 74: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	61, // 75: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	62, // 76: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	63, // 77: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	64, // 78: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 79: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	42, // 80: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	65, // 81: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	66, // 82: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 83: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	73, // [73:84] is the sub-list for method output_type
-	62, // [62:73] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	52, // 46: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	20, // 47: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 48: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 49: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 50: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	53, // 51: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	53, // 52: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	54, // 53: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	19, // 54: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	55, // 55: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	56, // 56: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 57: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 58: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 59: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 60: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 61: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 62: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 63: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 64: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	57, // 65: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	58, // 66: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	59, // 67: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	60, // 68: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 69: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 70: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	61, // 71: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 72: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 73: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 74: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 75: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	62, // 76: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	63, // 77: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	64, // 78: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	65, // 79: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 80: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	42, // 81: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	66, // 82: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	67, // 83: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 84: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	74, // [74:85] is the sub-list for method output_type
+	63, // [63:74] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
