@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/transport/caller"
@@ -21,9 +22,10 @@ type line struct {
 	ctx      context.Context // ends with it
 	hangUp   context.CancelFunc
 	answers  chan answer
-	finished int  // microbatches
-	leftOut  bool // its input is, of the machine's
-	isFilled bool // its output has the result
+	heardAt  atomic.Pointer[time.Time] // nil while an answer of its is being passed on, as nothing more is read until then
+	finished int                       // microbatches
+	leftOut  bool                      // its input is, of the machine's
+	isFilled bool                      // its output has the result
 }
 
 // An answer has been read up to its output. Close taken once that has been too.
@@ -37,11 +39,18 @@ type answer struct {
 func newLine(ctx context.Context, conn net.Conn) *line {
 	l := &line{Caller: caller.Caller{Conn: conn}, answers: make(chan answer, 1)}
 	l.ctx, l.hangUp = context.WithCancel(ctx)
+	l.heardAt.Store(new(time.Now()))
 	context.AfterFunc(l.ctx, func() { conn.Close() })
 	return l
 }
 
 func (l *line) isGone() bool { return l.ctx.Err() != nil }
+
+// isAlive reports whether its trainer has said so lately.
+func (l *line) isAlive(now time.Time) bool {
+	heardAt := l.heardAt.Load()
+	return heardAt == nil || now.Sub(*heardAt) < 2*trainer.AliveEvery
+}
 
 func (l *line) close() {
 	l.hangUp()
@@ -51,12 +60,17 @@ func (l *line) close() {
 // listen reads the trainer's answers until either end hangs up.
 func (l *line) listen() {
 	defer l.hangUp()
-	for incoming := bufio.NewReader(l.Conn); !l.isGone(); {
+	for incoming := bufio.NewReader(l.Rest()); !l.isGone(); {
+		l.heardAt.Store(new(time.Now()))
 		a := answer{output: incoming, taken: make(chan struct{})}
 		if readLine(incoming, &a.Answer) != nil {
 			return
 		}
+		if a.Alive {
+			continue
+		}
 		a.at = time.Now()
+		l.heardAt.Store(nil)
 		l.answers <- a
 		select {
 		case <-a.taken:
@@ -132,6 +146,9 @@ func (c *team) askForAll(v verdict) (reply *trainer.Reply) {
 		}
 		giveUp()
 	})
+	if v.request.State != nil { // for a contribution, that is the step before
+		c.vectors.reclaim(v.request.State.Step)
+	}
 	vector, refused := c.combine(&v)
 	if refused != nil {
 		return &trainer.Reply{Error: refused}
@@ -144,10 +161,17 @@ func (c *team) askForAll(v verdict) (reply *trainer.Reply) {
 			reply = &trainer.Reply{Error: &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot write a trainer's output (%v): ask again", err)}}
 		}
 	}
-	if reply != nil && vector != nil {
-		c.keep(vector)
-	} else if vector != nil {
-		vector.Close() // the peer may still write to it
+	if reply != nil && reply.Receipt != nil {
+		c.vectors.reclaim(reply.Receipt.Step)
+	}
+	switch {
+	case vector == nil:
+	case reply == nil:
+		vector.Close() // the peer may still use it
+	case v.request.Op == trainer.OpContribute:
+		c.vectors.lend(v.request.Step, vector)
+	default:
+		c.vectors.keep(vector)
 	}
 	return reply
 }

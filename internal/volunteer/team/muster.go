@@ -21,15 +21,15 @@ type call struct {
 
 // A purpose is what calls must have in common to be made as one.
 type purpose struct {
-	op, history    string
-	step, after    uint64
-	stage          int
-	factor         float64
-	hasState, idle bool
+	op, history                 string
+	step, after, serial         uint64
+	stage                       int
+	factor                      float64
+	hasState, idle, contributes bool
 }
 
 func (c *call) purpose() purpose {
-	p := purpose{op: c.Op, step: c.Step, idle: c.Idle, factor: c.LearningRateFactor}
+	p := purpose{op: c.Op, step: c.Step, serial: c.Serial, idle: c.Idle, contributes: c.Contributes, factor: c.LearningRateFactor}
 	if c.State != nil {
 		p.hasState, p.stage, p.after, p.history = true, c.State.Stage, c.State.Step, c.History
 	} else if c.Stage != nil {
@@ -37,6 +37,8 @@ func (c *call) purpose() purpose {
 	}
 	return p
 }
+
+func (c *call) handsIn() bool { return c.Op == trainer.OpAverage || c.Op == trainer.OpContribute }
 
 // isAhead is true of a call that its trainer does not wait for yet.
 func (c *call) isAhead() bool { return c.State != nil && c.Step > c.State.Step+1 }
@@ -56,12 +58,15 @@ type muster struct {
 	lastStep uint64  // whose microbatches the team has asked for
 	// sharers counts, by step, the trainers among which its microbatches were shared out. Two steps may be open.
 	sharers map[uint64]int
-	doubted bool // the trainers' sketches have differed
-	reloads int  // for that reason, since they last agreed
+	// working counts, by step, the requests for microbatches that are open at the peer.
+	working     map[uint64]int
+	contributes bool // the trainers do, so their results are asked for as one
+	doubted     bool // the trainers' sketches have differed
+	reloads     int  // for that reason, since they last agreed
 }
 
 func newMuster(trainers int) *muster {
-	m := &muster{present: map[int]bool{}, sharers: map[uint64]int{}}
+	m := &muster{present: map[int]bool{}, sharers: map[uint64]int{}, working: map[uint64]int{}}
 	for i := range trainers {
 		m.present[i] = true
 	}
@@ -71,14 +76,17 @@ func newMuster(trainers int) *muster {
 // gathers reports whether a request waits for the other trainers'. One that disowns its microbatches must not.
 func (m *muster) gathers(r trainer.Request) bool {
 	disowns := r.Op == trainer.OpPipeline && r.Idle && r.Step <= m.lastStep
-	return !disowns && slices.Contains([]string{trainer.OpAverage, trainer.OpCatchUp, trainer.OpPipeline, trainer.OpTrial}, r.Op)
+	if r.Op == trainer.OpResult {
+		return m.contributes && r.State != nil && r.State.Step+1 == r.Step
+	}
+	return !disowns && slices.Contains([]string{trainer.OpAverage, trainer.OpContribute, trainer.OpCatchUp, trainer.OpPipeline, trainer.OpTrial}, r.Op)
 }
 
 func (m *muster) arrive(c *call) []verdict {
 	if m.present[c.trainer] = true; c.Last && len(m.present) > 1 { // whoever ends last sees to the checkpoint
 		return append(m.leave(c.trainer), verdict{calls: []*call{c}, reply: &trainer.Reply{Current: true}})
 	}
-	m.waiting = append(m.waiting, c)
+	m.waiting, m.contributes = append(m.waiting, c), m.contributes || c.Contributes
 	slices.SortStableFunc(m.waiting, func(a, b *call) int { return a.trainer - b.trainer })
 	return m.decide()
 }
@@ -87,6 +95,20 @@ func (m *muster) leave(trainer int) []verdict {
 	delete(m.present, trainer)
 	m.take(func(c *call) bool { return c.trainer == trainer })
 	return m.decide()
+}
+
+// end follows the peer's last word on a request for microbatches.
+func (m *muster) end(step uint64) []verdict {
+	if m.working[step]--; m.working[step] == 0 {
+		delete(m.working, step)
+	}
+	return m.decide()
+}
+
+// holds reports whether a call keeps its trainer from making the one that the others wait for.
+func (m *muster) holds(c *call) bool {
+	isBesideTasks := (c.Op == trainer.OpContribute || c.Op == trainer.OpResult) && m.working[c.Step] > 0
+	return !c.isAhead() && !isBesideTasks
 }
 
 // take removes some waiting calls.
@@ -117,7 +139,7 @@ func (m *muster) decide() []verdict {
 			return append(first, m.decide()...)
 		}
 	}
-	if held := m.firstOfEach(func(c *call) bool { return !c.isAhead() }); len(held) > 0 && len(held) == len(m.present) {
+	if held := m.firstOfEach(m.holds); len(held) > 0 && len(held) == len(m.present) {
 		return m.reconcile(held)
 	}
 	return nil
@@ -143,7 +165,7 @@ func (m *muster) areLevel(calls []*call) bool {
 	first := calls[0].purpose()
 	return !m.doubted && !slices.ContainsFunc(calls, func(c *call) bool {
 		p := c.purpose()
-		return !p.hasState || p.stage != first.stage || p.after != first.after || p.history != first.history || p.op == trainer.OpAverage && m.sharers[p.step] > 0
+		return !p.hasState || p.stage != first.stage || p.after != first.after || p.history != first.history || c.handsIn() && m.sharers[p.step] > 0
 	})
 }
 
@@ -156,7 +178,7 @@ func (m *muster) join(calls []*call) []verdict {
 		// A call that is still waiting was made on the state before, and the others will make none like it.
 		return []verdict{m.catchUp(joint), outOfStep(m.take((*call).isAhead))}
 	}
-	if joint.request.Op == trainer.OpAverage && len(calls) < m.sharers[joint.request.Step] { // the peer would count them all as done
+	if calls[0].handsIn() && len(calls) < m.sharers[joint.request.Step] { // the peer would count them all as done
 		return []verdict{outOfStep(calls)}
 	}
 	for _, c := range calls {
@@ -168,6 +190,7 @@ func (m *muster) join(calls []*call) []verdict {
 	}
 	if joint.request.Op == trainer.OpPipeline {
 		m.sharers[joint.request.Step] = len(calls)
+		m.working[joint.request.Step]++
 		delete(m.sharers, joint.request.Step-2)
 	}
 	if m.reloads = 0; joint.request.Op == trainer.OpPipeline && !joint.request.Idle {

@@ -51,6 +51,41 @@ func TestCallsOfTwoStepsAreGatheredInAnyOrder(t *testing.T) {
 	}
 }
 
+func contributing(op string, serial uint64) trainer.Request {
+	r := on(3, op, 4)
+	r.Contributes, r.Serial = op == "pipeline", serial
+	return r
+}
+
+func TestContributionsAreGatheredWhileAResultIsAwaited(t *testing.T) {
+	m := newMuster(2)
+	if m.gathers(contributing("result", 0)) {
+		t.Error("a trainer that only averages cannot ask for a result by itself")
+	}
+	asks(t, m, 0, contributing("pipeline", 0), "")
+	asks(t, m, 1, contributing("pipeline", 0), "0: pipeline 4, 1: pipeline 4")
+	if !m.gathers(contributing("result", 0)) {
+		t.Error("each trainer would be asked to save")
+	}
+	asks(t, m, 1, contributing("result", 0), "")
+	asks(t, m, 0, contributing("contribute", 7), "")
+	asks(t, m, 1, contributing("contribute", 7), "0: contribute 4, 1: contribute 4")
+	asks(t, m, 1, contributing("contribute", 8), "")
+	asks(t, m, 0, contributing("result", 0), "0: result 4, 1: result 4")
+	asks(t, m, 0, contributing("contribute", 8), "0: contribute 4, 1: contribute 4")
+}
+
+func TestNoTrainerWaitsForAContributionThatAnotherHasGivenUp(t *testing.T) {
+	m := newMuster(2)
+	asks(t, m, 0, contributing("pipeline", 0), "")
+	asks(t, m, 1, contributing("pipeline", 0), "0: pipeline 4, 1: pipeline 4")
+	asks(t, m, 0, contributing("contribute", 7), "")
+	asks(t, m, 1, on(3, "catch_up", 0), "")
+	if v := m.end(4); len(v) != 1 || v[0].calls[0].trainer != 0 || v[0].reply.Error.Code != trainer.CodeStale {
+		t.Errorf("the end of the microbatches brings %+v", v)
+	}
+}
+
 func TestNoHandInLacksTheMicrobatchesOfATrainerThatHasEnded(t *testing.T) {
 	m := newMuster(2)
 	asks(t, m, 0, on(3, "pipeline", 4), "")

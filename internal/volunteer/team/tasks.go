@@ -16,11 +16,12 @@ import (
 // A worker is one trainer, for one step's tasks.
 type worker struct {
 	*call
-	passes   int // that it has been given, or will be for the microbatches that it holds
-	answered int
-	tookS    float64 // for those
-	freeAt   time.Time
-	forget   []uint64 // with its next task
+	passes      int // that it has been given, or will be for the microbatches that it holds
+	answered    int
+	tookS       float64 // for those
+	freeAt      time.Time
+	forget      []uint64 // with its next task
+	contributed int      // of its finished microbatches
 }
 
 // A foreman shares tasks out so that all trainers work equally long. A backward pass goes where its forward pass went.
@@ -28,6 +29,7 @@ type foreman struct {
 	mu      sync.Mutex
 	workers []*worker
 	holders map[uint64]*worker // by microbatch
+	writing sync.Mutex         // to the peer
 	lastS   float64            // stands in for the passes of a trainer that has done none
 }
 
@@ -75,7 +77,7 @@ func (f *foreman) note(task given, a answer) trainer.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := task.worker
-	if task.counts && !a.Lost {
+	if task.counts && !a.Lost && !a.BadInput && !a.Refused {
 		w.finished++
 	}
 	if f.lastS = a.TookS; f.lastS <= 0 {
@@ -84,6 +86,34 @@ func (f *foreman) note(task given, a answer) trainer.Answer {
 	w.answered, w.tookS, w.freeAt = w.answered+1, w.tookS+f.lastS, a.at
 	a.TookS, a.BesideS = f.lastS/float64(len(f.workers)), a.BesideS+queuedPasses*f.lastS
 	return a.Answer
+}
+
+// askAll gives each trainer the peer's call for a contribution, with the tally of its own sum.
+func (f *foreman) askAll(event trainer.Reply) {
+	for _, w := range f.workers {
+		f.mu.Lock()
+		event.Tally, w.contributed = &trainer.Tally{Finished: w.finished - w.contributed}, w.finished
+		f.mu.Unlock()
+		w.Tell(event)
+	}
+}
+
+// beat tells the peer that the machine's trainer is alive while all of them are, until done is closed.
+func (f *foreman) beat(peer upstream, done <-chan struct{}) {
+	ticker := time.NewTicker(trainer.AliveEvery / 2)
+	defer ticker.Stop()
+	for {
+		if !slices.ContainsFunc(f.workers, func(w *worker) bool { return !w.isAlive(time.Now()) }) {
+			f.writing.Lock()
+			_ = pass(peer, trainer.Answer{Alive: true}, nil, 0, nil) // relay notices a peer that has gone
+			f.writing.Unlock()
+		}
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+	}
 }
 
 // Backward passes come in runs for one trainer, and answers leave in order. So many tasks for each keep the others busy.
@@ -107,7 +137,16 @@ func relay(peer upstream, v verdict) *trainer.Reply {
 	}
 	go f.collect(peer, tasks)
 	defer close(tasks)
+	if v.request.Contributes && !v.request.Idle {
+		done := make(chan struct{})
+		defer close(done)
+		go f.beat(peer, done)
+	}
 	reply := peer.await(func(event trainer.Reply) error {
+		if event.Event == trainer.EventContribute {
+			f.askAll(event)
+			return nil
+		}
 		if event.Task == nil {
 			for _, one := range v.calls {
 				one.Tell(one.own(event))
@@ -131,7 +170,9 @@ func (f *foreman) collect(peer upstream, tasks <-chan given) {
 	for task := range tasks {
 		select {
 		case a := <-task.worker.answers:
+			f.writing.Lock()
 			err := pass(peer, f.note(task, a), a.output, a.Bytes, room())
+			f.writing.Unlock()
 			if close(a.taken); err != nil {
 				return
 			}

@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +39,7 @@ func Check(trainers int) error {
 type team struct {
 	peer    string // its socket
 	running sync.WaitGroup
-	spare   atomic.Pointer[os.File] // the last vector. Trainers read a result there until they all ask again.
+	vectors vectors
 
 	mu     sync.Mutex
 	muster *muster
@@ -53,7 +52,7 @@ func Run(ctx context.Context, dir string, trainers int, train func(ctx context.C
 		return train(ctx, 0, dir)
 	}
 	c := &team{peer: filepath.Join(dir, trainer.SocketName), muster: newMuster(trainers)}
-	defer c.keep(nil)
+	defer c.vectors.close()
 	defer c.running.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range trainers {
@@ -128,7 +127,9 @@ func (c *team) settle(event func(*muster) []verdict) {
 	for _, v := range event(c.muster) {
 		c.running.Go(func() {
 			if v.reply == nil {
-				v.reply = c.askForAll(v)
+				if v.reply = c.askForAll(v); v.request.Op == trainer.OpPipeline {
+					c.settle(func(m *muster) []verdict { return m.end(v.request.Step) })
+				}
 			}
 			c.conclude(v)
 		})

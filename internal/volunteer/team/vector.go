@@ -24,7 +24,7 @@ import (
 // combine gives a joint request one file in place of the trainers', with the weighted mean of their inputs. It may need none.
 func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 	request, calls := &v.request, v.calls
-	givers := slices.DeleteFunc(slices.Clone(calls), func(one *call) bool { return one.Op != trainer.OpAverage || one.Weight == 0 })
+	givers := slices.DeleteFunc(slices.Clone(calls), func(one *call) bool { return !one.handsIn() || one.Weight == 0 })
 	inputs, sizeBytes, err := openInputs(givers)
 	for _, input := range inputs {
 		defer input.Close()
@@ -40,7 +40,7 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 		request.Names = namesOf(calls)
 		return nil, nil
 	}
-	file := c.vectorOf(sizeBytes)
+	file := c.vectors.take(sizeBytes)
 	spoilt, err := writeMean(file, sizeBytes, inputs, givers)
 	if err == nil && !v.isWhole && len(spoilt) > 0 && len(spoilt) < len(givers) { // or else the peer refuses the mean
 		for _, i := range slices.Backward(spoilt) {
@@ -52,7 +52,7 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 		_, err = writeMean(file, sizeBytes, inputs, givers)
 	}
 	if err != nil {
-		c.keep(file)
+		c.vectors.keep(file)
 		return nil, &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot average this machine's trainers (%v): ask again", err)}
 	}
 	request.Names = namesOf(calls)
@@ -60,7 +60,7 @@ func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
 	if len(givers) > 0 {
 		request.Input = path
 	}
-	if slices.ContainsFunc(calls, func(one *call) bool { return one.Output != "" }) {
+	if request.Op != trainer.OpContribute && slices.ContainsFunc(calls, func(one *call) bool { return one.Output != "" }) {
 		request.Output = path
 	}
 	return file, nil
@@ -139,23 +139,6 @@ func totals(givers []*call) (weight float64, loss *float32) {
 		}
 	}
 	return weight, loss
-}
-
-// vectorOf uses the last file again if it can, since new pages are slow to fill. It is nil if the system gives none.
-func (c *team) vectorOf(sizeBytes int64) *os.File {
-	if spare := c.spare.Swap(nil); spare != nil {
-		if info, err := spare.Stat(); err == nil && info.Size() == sizeBytes {
-			return spare
-		}
-		spare.Close()
-	}
-	return quick.MemoryFile("team", sizeBytes)
-}
-
-func (c *team) keep(file *os.File) {
-	if old := c.spare.Swap(file); old != nil {
-		old.Close()
-	}
 }
 
 type workspace struct {
