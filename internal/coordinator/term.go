@@ -15,7 +15,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -35,12 +34,12 @@ type term struct {
 	end       context.CancelCauseFunc
 	ledger    *records.Term
 	conductor *conductor.Conductor
-	barrier   *barrier.Barrier
 	settings  *pb.Settings
 	routes    map[uint64]route
 	missing   map[uint32]missing // first weights, by stage
 	reports   chan incomingReport
 	stored    chan []*pb.Receipt
+	entered   chan *conductor.Write
 	// name is random, and plan is the newest that is stored.
 	name, plan   uint64
 	doubtfulFrom uint64
@@ -102,7 +101,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
 		settings: config.Settings, missing: map[uint32]missing{}, dawdling: dawdling{},
-		barrier: barrier.New(config.Settings, config.LastReceipts), name: rand.Uint64(),
+		entered: make(chan *conductor.Write, 1), name: rand.Uint64(),
 		doubtfulFrom: c.credence.record.Load().GetDoubtfulFrom(), witnesses: witnesses{told: map[uint64]*session{}},
 	}
 	c.noteSteps(&t.witnesses, config.LastReceipts)
@@ -129,6 +128,12 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 				receipts := slices.Concat(waiting(t.stored, first)...)
 				c.noteSteps(&t.witnesses, receipts)
 				t.conductor.Stored(now, receipts...)
+			})
+			c.drive(t, t.conductor.Resume)
+		case write := <-t.entered:
+			c.drive(t, func(now time.Time) {
+				c.noteSteps(&t.witnesses, write.Receipts)
+				t.conductor.Entered(now, write)
 			})
 			c.drive(t, t.conductor.Resume)
 		}
@@ -181,6 +186,9 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	if config.Checkpoints, err = claimed.Checkpoints(ctx); err != nil {
 		return nil, config, err
 	}
+	if config.Entries, err = claimed.Entries(ctx); err != nil {
+		return nil, config, err
+	}
 	config.Plans, config.LastReceipts, err = claimed.Inheritance(ctx)
 	return claimed, config, err
 }
@@ -226,11 +234,11 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 			r.session.send(dispatch.Order)
 		}
 	}
-	t.barrier.Withdraw(out.Withdrawn...)
 	for _, verdict := range out.Receipts {
-		if receipts := t.barrier.Pass(verdict); receipts != nil {
-			c.running.Go(func() { c.commit(t, receipts) })
-		}
+		c.running.Go(func() { c.commit(t, verdict) })
+	}
+	if out.Entry != nil {
+		c.running.Go(func() { c.enter(t, out.Entry) })
 	}
 	for _, record := range out.Checkpoints {
 		c.running.Go(func() { c.name(t, record) })
@@ -250,17 +258,32 @@ func (c *Coordinator) record(t *term, record *pb.RoundRecord) {
 	}
 }
 
-// commit stores receipts together, and only then lets the conductor announce them.
-func (c *Coordinator) commit(t *term, receipts []*pb.Receipt) {
+// commit stores a stage's receipt, and only then lets the conductor announce it.
+func (c *Coordinator) commit(t *term, verdict *pb.Receipt) {
+	c.decide(t, []*pb.Receipt{verdict}, t.ledger.Commit, func(receipts []*pb.Receipt) { t.stored <- receipts })
+}
+
+// enter does the same for a pipeline's entry, with any receipts.
+func (c *Coordinator) enter(t *term, write *conductor.Write) {
+	store := func(ctx context.Context, receipts ...*pb.Receipt) error {
+		return t.ledger.Enter(ctx, write.Entry, write.Needed, receipts...)
+	}
+	c.decide(t, write.Receipts, store, func(receipts []*pb.Receipt) {
+		write.Receipts = receipts
+		t.entered <- write
+	})
+}
+
+func (c *Coordinator) decide(t *term, receipts []*pb.Receipt, store func(context.Context, ...*pb.Receipt) error, announce func([]*pb.Receipt)) {
 	began := time.Now()
 	receipts = c.named(t.ctx, receipts)
-	if !c.store(t, func(ctx context.Context) error { return t.ledger.Commit(ctx, receipts...) }) {
+	if !c.store(t, func(ctx context.Context) error { return store(ctx, receipts...) }) {
 		return
 	}
 	for _, receipt := range receipts {
 		c.traced.note(history.MarkOf(receipt)) // its peers are about to show it
 	}
-	t.stored <- receipts
+	announce(receipts)
 	for _, receipt := range receipts {
 		c.log.Info("decided", "stage", receipt.Stage, "step", receipt.Step, "members", len(receipt.Members), "attempt", receipt.Attempt,
 			"elapsed_ms", receipt.ElapsedMs, "stored_in", time.Since(began), "aborted", receipt.Aborted)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
+	"github.com/commonweal/swarmweave/internal/pipeline/outcome"
 )
 
 // The verdicts on a run.
@@ -98,7 +98,7 @@ func stallsOf(o Overview) (stalls []string) {
 			stalls = append(stalls, fmt.Sprintf("Stage %d waits before step %d, as %s.", index, stage.Step, stage.awaits))
 		case stage.holdsUp:
 			stalls = append(stalls, fmt.Sprintf("Stage %d holds up step %d, as none of its trainers answers: check their scripts, or find more volunteers.", index, stage.Step))
-		case stage.Last != nil && (barrier.IsForAnotherStage(stage.Last.Aborted) || stage.Last.rollsBack):
+		case stage.Last != nil && (outcome.IsForAnotherStage(stage.Last.Aborted) || stage.Last.rollsBack):
 		case stage.Last != nil && stage.Last.Aborted != "":
 			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d%s: %s.", index, stage.Last.Step, stage.Last.kindOfAbort(), stage.Last.Aborted))
 		case stage.Last != nil && stage.Members == 0:

@@ -1426,9 +1426,6 @@ type Order struct {
 	Suspended string    `protobuf:"bytes,210,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	Receipt   *Receipt  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
-	// With overlap, that of the step after the open one.
-	NextCourse *Course `protobuf:"bytes,450,opt,name=next_course,json=nextCourse,proto3" json:"next_course,omitempty"`
 	// In a pipeline.
 	Work *WorkOrder `protobuf:"bytes,31,opt,name=work,proto3" json:"work,omitempty"`
 	Pace *Pace      `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
@@ -1544,20 +1541,6 @@ func (x *Order) GetReceipt() *Receipt {
 func (x *Order) GetSchedule() *Schedule {
 	if x != nil {
 		return x.Schedule
-	}
-	return nil
-}
-
-func (x *Order) GetCourse() *Course {
-	if x != nil {
-		return x.Course
-	}
-	return nil
-}
-
-func (x *Order) GetNextCourse() *Course {
-	if x != nil {
-		return x.NextCourse
 	}
 	return nil
 }
@@ -2373,10 +2356,7 @@ type Report struct {
 	// Peers outside its schedule from which it wants to fetch.
 	Sought []uint64 `protobuf:"fixed64,18,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// It is asking for a result or a state.
-	Fetches bool   `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
-	Shift   *Shift `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
-	// With overlap, that of a provisional course.
-	NextShift *Shift `protobuf:"bytes,450,opt,name=next_shift,json=nextShift,proto3" json:"next_shift,omitempty"`
+	Fetches bool `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
 	// In a pipeline.
 	Work    *WorkReport `protobuf:"bytes,31,opt,name=work,proto3" json:"work,omitempty"`
 	Traffic *Traffic    `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
@@ -2574,20 +2554,6 @@ func (x *Report) GetFetches() bool {
 		return x.Fetches
 	}
 	return false
-}
-
-func (x *Report) GetShift() *Shift {
-	if x != nil {
-		return x.Shift
-	}
-	return nil
-}
-
-func (x *Report) GetNextShift() *Shift {
-	if x != nil {
-		return x.NextShift
-	}
-	return nil
 }
 
 func (x *Report) GetWork() *WorkReport {
@@ -3396,7 +3362,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3560,18 +3526,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xe6\n" +
-	"\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xfe\t\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x12\x1d\n" +
 	"\tsuspended\x18\xd2\x01 \x01(\tR\tsuspended\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
-	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
-	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x127\n" +
-	"\vnext_course\x18\xc2\x03 \x01(\v2\x15.swarmweave.v1.CourseR\n" +
-	"nextCourse\x12,\n" +
+	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x04work\x18\x1f \x01(\v2\x18.swarmweave.v1.WorkOrderR\x04work\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
 	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x120\n" +
@@ -3693,7 +3655,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x1e\n" +
 	"\n" +
 	"weightless\x18\x03 \x01(\bR\n" +
-	"weightless\"\xd6\v\n" +
+	"weightless\"\xf4\n" +
+	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3714,10 +3677,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bprogress\x18\b \x01(\v2\x17.swarmweave.v1.ProgressR\bprogress\x12-\n" +
 	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12\x16\n" +
 	"\x06sought\x18\x12 \x03(\x06R\x06sought\x12\x18\n" +
-	"\afetches\x18/ \x01(\bR\afetches\x12*\n" +
-	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x124\n" +
-	"\n" +
-	"next_shift\x18\xc2\x03 \x01(\v2\x14.swarmweave.v1.ShiftR\tnextShift\x12-\n" +
+	"\afetches\x18/ \x01(\bR\afetches\x12-\n" +
 	"\x04work\x18\x1f \x01(\v2\x19.swarmweave.v1.WorkReportR\x04work\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
@@ -3809,31 +3769,29 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Edition)(nil),             // 40: swarmweave.v1.Edition
 	(*Bounds)(nil),              // 41: swarmweave.v1.Bounds
 	(*Receipt)(nil),             // 42: swarmweave.v1.Receipt
-	(*Course)(nil),              // 43: swarmweave.v1.Course
-	(*WorkOrder)(nil),           // 44: swarmweave.v1.WorkOrder
-	(*Source_Holder)(nil),       // 45: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 46: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 47: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 48: swarmweave.v1.Position
-	(*Controls)(nil),            // 49: swarmweave.v1.Controls
-	(*Measures)(nil),            // 50: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 51: swarmweave.v1.Sketch
-	(*Host)(nil),                // 52: swarmweave.v1.Host
-	(*Shift)(nil),               // 53: swarmweave.v1.Shift
-	(*WorkReport)(nil),          // 54: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 55: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 56: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 57: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 58: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 59: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 60: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 61: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 62: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 63: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 64: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 65: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 66: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 67: swarmweave.v1.Volunteer
+	(*WorkOrder)(nil),           // 43: swarmweave.v1.WorkOrder
+	(*Source_Holder)(nil),       // 44: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 45: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 46: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 47: swarmweave.v1.Position
+	(*Controls)(nil),            // 48: swarmweave.v1.Controls
+	(*Measures)(nil),            // 49: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 50: swarmweave.v1.Sketch
+	(*Host)(nil),                // 51: swarmweave.v1.Host
+	(*WorkReport)(nil),          // 52: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 53: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 54: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 55: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 56: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 57: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 58: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 59: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 60: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 61: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 62: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 63: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 64: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 65: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3857,75 +3815,71 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	11, // 18: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
 	42, // 19: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
 	9,  // 20: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	43, // 21: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	43, // 22: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
-	44, // 23: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
-	11, // 24: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	12, // 25: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	45, // 26: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	45, // 27: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	46, // 28: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	47, // 29: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	48, // 30: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	14, // 31: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	49, // 32: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	13, // 33: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	34, // 34: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	34, // 35: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
-	10, // 36: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	9,  // 37: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 38: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 39: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	50, // 40: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	30, // 41: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	31, // 42: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	51, // 43: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	37, // 44: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
-	16, // 45: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	52, // 46: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
-	20, // 47: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 48: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 49: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 50: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	53, // 51: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	53, // 52: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	54, // 53: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	19, // 54: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	55, // 55: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	56, // 56: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 57: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 58: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 59: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 60: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 61: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 62: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 63: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 64: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	57, // 65: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	58, // 66: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	59, // 67: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	60, // 68: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 69: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 70: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	61, // 71: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 72: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 73: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 74: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 75: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	62, // 76: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	63, // 77: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	64, // 78: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	65, // 79: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 80: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	42, // 81: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	66, // 82: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	67, // 83: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 84: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	74, // [74:85] is the sub-list for method output_type
-	63, // [63:74] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	43, // 21: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
+	11, // 22: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	12, // 23: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	44, // 24: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	44, // 25: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	45, // 26: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	46, // 27: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	47, // 28: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	14, // 29: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	48, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	13, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	34, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	34, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
+	10, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	9,  // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	18, // 37: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	49, // 38: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	30, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	31, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	50, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	37, // 42: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
+	16, // 43: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	51, // 44: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	20, // 45: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 46: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 47: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 48: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	52, // 49: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	19, // 50: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	53, // 51: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	54, // 52: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 53: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 54: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 55: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 56: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 57: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 58: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 59: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 60: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	55, // 61: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	56, // 62: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	57, // 63: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	58, // 64: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 65: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 66: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	59, // 67: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 68: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 69: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 70: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 71: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	60, // 72: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	61, // 73: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	62, // 74: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	63, // 75: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 76: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	42, // 77: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	64, // 78: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	65, // 79: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 80: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	70, // [70:81] is the sub-list for method output_type
+	59, // [59:70] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3937,7 +3891,6 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
-	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()

@@ -256,17 +256,14 @@ func (x *Membership) GetPassages() []*Passage {
 	return nil
 }
 
-// A Passage is what must outlive a leader of one step's microbatches in one stage.
+// A Passage is what must outlive a leader of one step's microbatches in one stage, beside the entries.
 type Passage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  uint64                 `protobuf:"varint,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Step  uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	Ahead bool                   `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The states on which they were done, each with the first replica to show it.
-	Workings []*Camp `protobuf:"bytes,4,rep,name=workings,proto3" json:"workings,omitempty"`
-	// See Course.
-	Barred        []uint64         `protobuf:"fixed64,5,rep,packed,name=barred,proto3" json:"barred,omitempty"`
-	Shares        []*Passage_Share `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
+	Workings      []*Camp `protobuf:"bytes,4,rep,name=workings,proto3" json:"workings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,20 +326,6 @@ func (x *Passage) GetWorkings() []*Camp {
 	return nil
 }
 
-func (x *Passage) GetBarred() []uint64 {
-	if x != nil {
-		return x.Barred
-	}
-	return nil
-}
-
-func (x *Passage) GetShares() []*Passage_Share {
-	if x != nil {
-		return x.Shares
-	}
-	return nil
-}
-
 // A Camp is the replicas whose sketches agree.
 type Camp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -396,72 +379,11 @@ func (x *Camp) GetVoters() []*Volunteer {
 	return nil
 }
 
-// What one peer's hand-in is made of.
-type Passage_Share struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	HandIn        uint64                 `protobuf:"fixed64,2,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
-	Sum           *Sum                   `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Passage_Share) Reset() {
-	*x = Passage_Share{}
-	mi := &file_swarmweave_v1_record_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Passage_Share) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Passage_Share) ProtoMessage() {}
-
-func (x *Passage_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_record_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Passage_Share.ProtoReflect.Descriptor instead.
-func (*Passage_Share) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_record_proto_rawDescGZIP(), []int{3, 0}
-}
-
-func (x *Passage_Share) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Passage_Share) GetHandIn() uint64 {
-	if x != nil {
-		return x.HandIn
-	}
-	return 0
-}
-
-func (x *Passage_Share) GetSum() *Sum {
-	if x != nil {
-		return x.Sum
-	}
-	return nil
-}
-
 var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
+	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
 	"\vRoundRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06clocks\x18\x02 \x03(\v2\x14.swarmweave.v1.ClockR\x06clocks\x12;\n" +
@@ -481,18 +403,12 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12%\n" +
 	"\x0esketched_seats\x18\x04 \x01(\fR\rsketchedSeats\x12)\n" +
 	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x123\n" +
-	"\bpassages\x18\xc2\x03 \x03(\v2\x16.swarmweave.v1.PassageR\bpassagesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\x14\x10\x15\"\x9e\x02\n" +
+	"\bpassages\x18\xc2\x03 \x03(\v2\x16.swarmweave.v1.PassageR\bpassagesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\x14\x10\x15\"\x84\x01\n" +
 	"\aPassage\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05ahead\x18\x03 \x01(\bR\x05ahead\x12/\n" +
-	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\x12\x16\n" +
-	"\x06barred\x18\x05 \x03(\x06R\x06barred\x124\n" +
-	"\x06shares\x18\x06 \x03(\v2\x1c.swarmweave.v1.Passage.ShareR\x06shares\x1aV\n" +
-	"\x05Share\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12$\n" +
-	"\x03sum\x18\x03 \x01(\v2\x12.swarmweave.v1.SumR\x03sum\"m\n" +
+	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"m\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -509,35 +425,31 @@ func file_swarmweave_v1_record_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_record_proto_rawDescData
 }
 
-var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_swarmweave_v1_record_proto_goTypes = []any{
-	(*RoundRecord)(nil),   // 0: swarmweave.v1.RoundRecord
-	(*Clock)(nil),         // 1: swarmweave.v1.Clock
-	(*Membership)(nil),    // 2: swarmweave.v1.Membership
-	(*Passage)(nil),       // 3: swarmweave.v1.Passage
-	(*Camp)(nil),          // 4: swarmweave.v1.Camp
-	(*Passage_Share)(nil), // 5: swarmweave.v1.Passage.Share
-	(*Schedule)(nil),      // 6: swarmweave.v1.Schedule
-	(*Sketch)(nil),        // 7: swarmweave.v1.Sketch
-	(*Volunteer)(nil),     // 8: swarmweave.v1.Volunteer
-	(*Sum)(nil),           // 9: swarmweave.v1.Sum
+	(*RoundRecord)(nil), // 0: swarmweave.v1.RoundRecord
+	(*Clock)(nil),       // 1: swarmweave.v1.Clock
+	(*Membership)(nil),  // 2: swarmweave.v1.Membership
+	(*Passage)(nil),     // 3: swarmweave.v1.Passage
+	(*Camp)(nil),        // 4: swarmweave.v1.Camp
+	(*Schedule)(nil),    // 5: swarmweave.v1.Schedule
+	(*Sketch)(nil),      // 6: swarmweave.v1.Sketch
+	(*Volunteer)(nil),   // 7: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
-	1,  // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
-	2,  // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
-	6,  // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
-	4,  // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
-	3,  // 4: swarmweave.v1.Membership.passages:type_name -> swarmweave.v1.Passage
-	4,  // 5: swarmweave.v1.Passage.workings:type_name -> swarmweave.v1.Camp
-	5,  // 6: swarmweave.v1.Passage.shares:type_name -> swarmweave.v1.Passage.Share
-	7,  // 7: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 8: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	9,  // 9: swarmweave.v1.Passage.Share.sum:type_name -> swarmweave.v1.Sum
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
+	2, // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
+	5, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
+	4, // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
+	3, // 4: swarmweave.v1.Membership.passages:type_name -> swarmweave.v1.Passage
+	4, // 5: swarmweave.v1.Passage.workings:type_name -> swarmweave.v1.Camp
+	6, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	7, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }
@@ -547,7 +459,6 @@ func file_swarmweave_v1_record_proto_init() {
 	}
 	file_swarmweave_v1_control_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
-	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	type x struct{}
@@ -556,7 +467,7 @@ func file_swarmweave_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_record_proto_rawDesc), len(file_swarmweave_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

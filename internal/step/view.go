@@ -1,7 +1,5 @@
 package step
 
-import "time"
-
 // A SeatView is a seat as the table and the reports have it.
 type SeatView struct {
 	Seat
@@ -23,9 +21,6 @@ func (s *Step) Seats() []SeatView {
 	}
 	return views
 }
-
-// Still is how long the oldest step has computed without getting further.
-func (s *Step) Still() time.Duration { return s.still }
 
 // IsComplete reports whether the step is the oldest, and every cell is counted.
 func (s *Step) IsComplete() bool { return s.isComplete }

@@ -41,8 +41,8 @@ type Sources struct{ Forward, Backward uint64 }
 func (s Sources) both() []uint64 { return []uint64{s.Forward, s.Backward} }
 
 // MainSources goes by the peer's own word.
-func MainSources(shift *pb.Shift) Sources {
-	return Sources{mainSource(SightingsBy(shift, false)), mainSource(SightingsBy(shift, true))}
+func MainSources(all []*pb.Sighting) Sources {
+	return Sources{mainSource(SightingsBy(all, false)), mainSource(SightingsBy(all, true))}
 }
 
 func mainSource(sightings []*pb.Sighting) uint64 {
@@ -56,23 +56,18 @@ func mainSource(sightings []*pb.Sighting) uint64 {
 	return 0
 }
 
-// Shunned lists the keys with which a peer is at odds in a stage's guard: one of the two is at fault, and only a third can tell which.
-// Microbatches keep to a few ways, so a pipeline's peer sends its next ones elsewhere.
-func Shunned(id uint64, g *pb.Guard) (others []uint64) {
-	between := func(a, b uint64) {
-		if b != 0 && (a == id || b == id) {
-			others = append(others, a^b^id)
-		}
-	}
+// Quarrels lists the pairs of keys that are at odds in a stage's guard: one of the two is at fault, and only a third can tell which.
+// So a pipeline gives its workers other neighbours while there are any.
+func Quarrels(g *pb.Guard) (pairs [][2]uint64) {
 	for _, c := range slices.Concat(g.GetForward().GetComplaints(), g.GetBackward().GetComplaints()) {
-		between(c.Sender, c.Witness)
+		pairs = append(pairs, [2]uint64{c.Sender, c.Witness})
 	}
 	for _, record := range g.GetRecords() {
-		if IsSuspect(record) {
-			between(record.Id, MainCause(record))
+		if cause := MainCause(record); IsSuspect(record) && cause != 0 {
+			pairs = append(pairs, [2]uint64{record.Id, cause})
 		}
 	}
-	return others
+	return pairs
 }
 
 // ApartFrom returns an owner whose fresh alarm may have been caused by a key, or 0. If that key owns nothing meanwhile, the next

@@ -49,9 +49,9 @@ func (s *Step) weightPerMicrobatch(peers []Peer) float64 {
 }
 
 // SightingsBy has what one peer says of the neighbours that send it activations, or gradients: once for each.
-func SightingsBy(shift *pb.Shift, backward bool) (sightings []*pb.Sighting) {
+func SightingsBy(all []*pb.Sighting, backward bool) (sightings []*pb.Sighting) {
 	named := map[uint64]bool{}
-	for _, s := range shift.GetSightings() {
+	for _, s := range all {
 		if s.Backward == backward && !named[s.Id] {
 			sightings, named[s.Id] = append(sightings, s), true
 		}

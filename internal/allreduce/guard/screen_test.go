@@ -168,10 +168,19 @@ func TestNoLiarMakesASuspensionOfTwoTrueSpikes(t *testing.T) {
 	}
 }
 
+func shunned(id uint64, g *pb.Guard) (others []uint64) {
+	for _, pair := range guard.Quarrels(g) {
+		if pair[0] == id || pair[1] == id {
+			others = append(others, pair[0]^pair[1]^id)
+		}
+	}
+	return others
+}
+
 func TestBothEndsOfAComplaintShunEachOther(t *testing.T) {
 	g := hear(0, settled(), 2, append(sound(2), word{1, ada, 20, true})...)
 	for id, want := range map[uint64][]uint64{1: {ada}, ada: {1}, 2: nil, ben: nil} {
-		if got := guard.Shunned(id, g); !slices.Equal(got, want) {
+		if got := shunned(id, g); !slices.Equal(got, want) {
 			t.Errorf("%d shuns %v", id, got)
 		}
 	}
@@ -192,7 +201,7 @@ func TestOnlyWhatCameBeforeWildValuesCanHaveCausedThem(t *testing.T) {
 		for step := range 3 {
 			g = commit(step, g, peers)
 		}
-		if isShunned := slices.Equal(guard.Shunned(liar, g), []uint64{1}); isShunned != c.isCaused || (g.Suspensions == nil) != c.isCaused {
+		if isShunned := slices.Equal(shunned(liar, g), []uint64{1}); isShunned != c.isCaused || (g.Suspensions == nil) != c.isCaused {
 			t.Errorf("%v: shunned is %v, and the suspensions are %v", c, isShunned, g.Suspensions)
 		}
 	}

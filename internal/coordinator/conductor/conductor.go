@@ -36,7 +36,9 @@ type Config struct {
 	// machine saw the last write to it, or zero.
 	Record     *pb.RoundRecord
 	RecordedAt time.Time
-	Log        *slog.Logger
+	// Entries are all that the ledger keeps of a pipeline's log.
+	Entries []*pb.Entry
+	Log     *slog.Logger
 	// Abreast calls do with every number below count, side by side, and waits for them. If it is nil, the stages
 	// take turns, and the same events always have the same outcome.
 	Abreast func(count int, do func(int))
@@ -65,10 +67,10 @@ type Output struct {
 	// Schedules have just been announced.
 	Schedules []*pb.Schedule
 	Orders    []Dispatch
-	// Withdrawn are stages whose verdicts no longer wait in the barrier. Heed them before Receipts.
-	Withdrawn []uint32
-	// Receipts are verdicts, to be passed through the barrier and stored. Call Stored for each, or discard the conductor.
+	// Receipts are verdicts of stages without microbatches. Store each and call Stored, or discard the conductor.
 	Receipts []*pb.Receipt
+	// Entry, if any, is a pipeline's next write. Store it and call Entered, likewise.
+	Entry *Write
 	// Record, if any, is to be stored too. Call Recorded for it.
 	Record *pb.RoundRecord
 	// Checkpoints are to be stored. Call Named for each. The Forgotten are to be deleted.
@@ -126,10 +128,13 @@ func New(now time.Time, config Config) *Conductor {
 				seat.name = drop.Name
 			}
 		}
+	}
+	c.openQueue(config.Entries)
+	c.turnPassages(now)
+	for _, s := range c.stages {
 		s.readRecord(now, config.Record, config.RecordedAt)
 	}
 	c.rehome()
-	c.inheritPipeline()
 	return c
 }
 
@@ -154,8 +159,7 @@ func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
 		return
 	}
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
-	order.Course, order.NextCourse = c.coursesOf(v)
-	order.Duties, order.Suspended = v.duties(now), v.suspended
+	order.Work, order.Duties, order.Suspended = v.work, v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
 	order.Unarchived = v.last.GetStanding() != nil && (!c.hadArchive || !c.archives.Work(now))
 	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.directions.Ways, v.directions.Calls
@@ -211,13 +215,15 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		c.hearDeposits(now)
 	}
 	c.offerDeposits(now)
+	if c.writing == nil && !slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isDecided() }) {
+		c.lead(now) // no commit waits for a tick
+	}
 }
 
 // hear takes one volunteer's report, unless a later one has overtaken it.
 func (c *Conductor) hear(now time.Time, v *volunteer, a Arrival) bool {
 	v.name = a.Name
 	v.testify(a.Report)
-	c.noteWorkings(a.ID, a.Report)
 	was := v.hello
 	if was == nil && v.seat != nil && a.Report.Hello != nil {
 		c.introducedAt = now
@@ -225,6 +231,7 @@ func (c *Conductor) hear(now time.Time, v *volunteer, a Arrival) bool {
 	if !v.hear(now, a.Report) {
 		return false
 	}
+	c.hearWork(v)
 	if v.hello != nil && v.hello != was {
 		c.recall(now, v)
 	}
@@ -261,7 +268,6 @@ func (c *Conductor) Revoke(id uint64) {
 // Tick lets time pass.
 func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
-	c.reconsider(now)
 	c.tendStates(now)
 	c.beginTick(now)
 	c.estimate(now)
@@ -276,7 +282,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.offerDeposits(now)
 	c.recordRounds(now)
 	c.watchTrainers(now)
-	c.runPipeline(now)
+	c.lead(now)
 	ids := slices.Sorted(maps.Keys(c.volunteers))
 	c.findWays(ids)
 	for _, id := range ids {
@@ -310,11 +316,6 @@ func (c *Conductor) wake(now time.Time) {
 	if paused := now.Sub(c.tickedAt); paused > commit.QuietAfter {
 		c.log.Warn("this coordinator was held up, so outcomes may come late: if it was not paused, its machine is short of processor time", "for", paused)
 		c.bornAt = c.bornAt.Add(paused)
-		for _, s := range c.stages {
-			if !s.closedAt.IsZero() { // a round's clock may yet be started from then
-				s.closedAt = s.closedAt.Add(paused)
-			}
-		}
 	}
 	c.tickedAt = now
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -31,7 +32,7 @@ func (s *stage) decide(now time.Time) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
 		receipt.Norm, receipt.LostMicrobatches = s.resultNorm(), s.lostMicrobatches()
-		switch objection := s.objectTo(now, receipt); {
+		switch objection := warrant.Check(s.evidence(now, receipt)); {
 		case objection == nil:
 			s.store(now, receipt)
 		case objection.IsFinal || s.hasWaitedOut(now, objection):
@@ -51,7 +52,7 @@ func (s *stage) assess(now time.Time) bool {
 	if s.screen(now) || (s.awaitsVerdict(now) && mayWait) {
 		return false
 	}
-	if s.refuseDiverged(now) || s.refuseBarred(now) {
+	if s.refuseDiverged(now) {
 		return false
 	}
 	if s.awaitsContributions() {
@@ -150,20 +151,25 @@ func (s *stage) isDeserted() bool {
 	return !slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, (*seat).hasWaited)
 }
 
-func (s *stage) abort(now time.Time, why string) {
+func (s *stage) abort(now time.Time, why string) { s.store(now, s.abortion(now, why)) }
+
+func (s *stage) abortion(now time.Time, why string) *pb.Receipt {
 	receipt := s.receipt(now)
-	receipt.Aborted, receipt.Members, receipt.Slices = why, nil, nil
-	receipt.Aborted += s.describeFullDisks(now)
-	s.store(now, receipt)
+	receipt.Aborted, receipt.Members, receipt.Slices = why+s.describeFullDisks(now), nil, nil
+	return receipt
 }
 
+// store makes a receipt the verdict, unless no step may end just now. A pipeline's waits for its step: see outcome.go.
 func (s *stage) store(now time.Time, receipt *pb.Receipt) {
-	if controls.Halts(s.plan) && !s.rollsBack {
+	if (controls.Halts(s.plan) && !s.rollsBack) || s.awaitsPlan() {
 		return
 	}
-	if s.awaitsPlan() {
-		return
+	if s.settle(now, receipt); !s.isPipelined() {
+		s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 	}
+}
+
+func (s *stage) settle(now time.Time, receipt *pb.Receipt) {
 	receipt.AbortsBefore, receipt.InheritedStep = s.last.Aborts(), new(s.last.LastInherited())
 	s.admission().NoteVoters(receipt)
 	s.noteSketches(receipt)
@@ -172,7 +178,6 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	s.noteGuard(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
-	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {

@@ -17,8 +17,8 @@
 //  5. Decide: check the hand-ins, and commit or abort (admission, sketches, bounds, decide, warrant, keepers, record).
 //  6. Pace: show package pacer the round, and pass on its rates (pace, large).
 //
-// Around the rounds are the plans (plans, survey), the microbatches (pipeline), the checkpoints and archives, the start of an epoch
-// (takeover), and the sharing of the conductor's own time among stages (turns, abreast).
+// Around the rounds are the plans (plans, survey), a pipeline's steps (pipeline, passage, work, stall, outcome, contributions),
+// the checkpoints and archives, the start of an epoch (takeover), and the sharing of the conductor's own time among stages (turns, abreast).
 //
 // Its sibling packages each keep the state of one job, and know neither stages nor seats: plans, survey, churn, rest,
 // pursuit, probation, inquiry, keepers and routes.

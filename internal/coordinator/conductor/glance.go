@@ -6,8 +6,9 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
 // Glance shows the run to those who watch it. It changes nothing, and leaves all reckoning to them.
@@ -33,16 +34,28 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 			glance.Waiting = append(glance.Waiting, c.glanceAtPeer(now, v))
 		}
 	}
-	if d := c.dealer(); d != nil && d.IsRunning() {
-		took, dealt, underWay := d.Account(now)
-		glance.MicrobatchesDone = uint32(max(0, dealt-underWay))
-		for i, stage := range glance.Stages {
-			if stage.Step == d.Step {
-				stage.PipingMs, stage.HoldsUp = new(uint32(took.Milliseconds())), d.IsHeldUpBy(i)
-			}
+	c.glanceAtPipeline(now, glance)
+	return glance
+}
+
+func (c *Conductor) glanceAtPipeline(now time.Time, glance *pb.Glance) {
+	p, counted := c.oldest(), 0
+	for _, seat := range p.seats {
+		if seat.Stage == 0 {
+			counted += seat.Owed - seat.Left
 		}
 	}
-	return glance
+	isWaiting := c.holdsTrainersUp(now) && now.Sub(latest(p.askedAt, p.stall.movedAt)) > stalledAfter
+	for i, own := range p.crews {
+		stage := glance.Stages[i]
+		if p.isComputing() {
+			stage.PipingMs, glance.MicrobatchesDone = new(uint32(now.Sub(p.openedAt).Milliseconds())), uint32(counted/c.stages[0].visits())
+		}
+		stage.HoldsUp = isWaiting && !p.askedAt.IsZero() && !own.Has((*crew.Stint).IsReady)
+		for _, open := range c.passages {
+			stage.Repairs = append(stage.Repairs, c.repairsOf(open, i)...)
+		}
+	}
 }
 
 func (c *commons) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
@@ -55,8 +68,11 @@ func (c *commons) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {
 		seat.Up.UsedRate, seat.Down.UsedRate = 1e6*v.traffic.DeliveredBytes/intervalUs, 1e6*v.traffic.ReceivedBytes/intervalUs
 	}
-	if load := v.last.GetShift().GetLoad(); pipeline.IsOpen(load) {
-		seat.MicrobatchesPerS = load.Rate
+	if v.isAsking() {
+		seat.MicrobatchesPerS = v.last.Work.Rate
+	}
+	if v.seat != nil && v.silence(now) == nil && !controls.Halts(v.seat.stage.plan) {
+		seat.Benched = v.form.WhyIdle(now)
 	}
 	return seat
 }

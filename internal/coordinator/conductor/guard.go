@@ -39,15 +39,15 @@ func (s *stage) guarded() []guard.Peer {
 			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), IsPipelined: s.settings.Pipeline.GetMicrobatches() > 0,
 		}
 		if !seat.guest {
-			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.shift())
-			peers[i].IsIdle = seat.shift().GetLoad().GetTaken() == 0 && seat.shift().GetSightings() == nil
-			peers[i].Microbatches = max(len(seat.sum().GetBackward()), len(seat.sum().GetLosses()))
+			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.sightings())
+			peers[i].IsIdle = !seat.stint().HasWorked
+			peers[i].Microbatches = (seat.cellsCounted() + s.visits() - 1) / s.visits()
 		}
 	}
 	s.adoptRecords()
 	for _, backward := range []bool{false, true} {
 		for _, witness := range s.witnesses(backward) {
-			for _, sighting := range guard.SightingsBy(witness.shift(), backward) {
+			for _, sighting := range guard.SightingsBy(witness.sightings(), backward) {
 				if seat := s.seatOf[sighting.Id]; seat != nil && !seat.guest {
 					peers[seat.index].Sightings = append(peers[seat.index].Sightings, guard.Sighting{Sighting: sighting, Witness: witness.id})
 				}
@@ -90,7 +90,7 @@ func (s *stage) guardsElsewhere() []*pb.Guard {
 func (s *stage) misweighed() map[int][]uint64 {
 	blamed := map[int][]uint64{}
 	for _, seat := range s.seats {
-		if s.isPipelined() && s.last.GetAborted() == "" && seat.stint().Misweighed != nil {
+		if s.last.GetAborted() == "" && seat.stint().Misweighed != nil {
 			blamed[seat.index] = seat.stint().Misweighed.Others
 		}
 	}

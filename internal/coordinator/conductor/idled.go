@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -39,7 +40,7 @@ func (o *sittingOut) noteHandIn() {
 // may compute for any time, so there the foremost must also have gone far ahead.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
-	if c.watchedAt = now; c.isPipelined() && (c.dealer() == nil || !c.dealer().HasBegun()) && !c.holdsTrainersUp() {
+	if c.watchedAt = now; c.isPipelined() && !c.holdsTrainersUp(now) {
 		return
 	}
 	for _, s := range c.stages {
@@ -99,15 +100,19 @@ func (s *seat) mayHaveTheOnlyWeights() bool {
 
 func (s *seat) hasTrainerAtWork() bool {
 	catchesUp := s.last.GetFetches() && !s.last.GetStanding().GetUnattended()
-	return s.Known() || s.shift().GetAsked() || catchesUp || s.last.GetStanding().GetStuck()
+	return s.hasHandedIn() || s.isAsking() || catchesUp || s.last.GetStanding().GetStuck()
+}
+
+func (v *volunteer) isAsking() bool {
+	return slices.ContainsFunc(v.last.GetWork().GetAsks(), func(ask *pb.Ask) bool { return ask.Serves || ask.Waits })
+}
+
+// holdsTrainersUp reports whether a pipeline's step has begun, or trainers wait for it that neither a pause nor a joiner keeps from it.
+func (c *Conductor) holdsTrainersUp(now time.Time) bool {
+	p := c.oldest()
+	isPaused := controls.Halts(p.plan) || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.pausesFor(now) != nil })
+	return p.work != nil || (!p.askedAt.IsZero() && !isPaused)
 }
 
 // isAway reports whether the seat's trainer is gone or hung, for all that a step can tell. It may come back at any time.
 func (s *seat) isAway() bool { return s.sitsOut.lasted > s.stage.deadline/2 }
-
-// lacksOnlyATrainer reports whether a seat's trainer is away, and nothing says that the stage's state is out of reach.
-// Such a seat may never look for a way to it, as to the first weights.
-func (s *stage) lacksOnlyATrainer(seat *seat) bool {
-	isLost := func(loss *pb.ArchiveGlance_Loss) bool { return int(loss.At.Stage) == s.index }
-	return seat.isAway() && !slices.ContainsFunc(s.registrar.Losses(), isLost)
-}

@@ -20,7 +20,7 @@ func (s *stage) boundsNoise() bool { return s.noiseBound() > 0 }
 func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
 	switch {
-	case due && s.isDraining():
+	case due && s.isPiping() && !s.hasBytesMoving(): // the shares are dealt
 		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), precision.Choice{}))
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
 		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), s.choice()))

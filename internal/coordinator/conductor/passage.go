@@ -1,135 +1,259 @@
 package conductor
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
-	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/message"
 )
 
 // With overlap, a step is computed ahead: on the state of two steps before, so that its microbatches can run while the step
 // before is open. An edition's first step is not, as its trainers have loaded only the last state, nor is one that follows an abort.
 // So the ledger alone says on which state a step is computed, and an abort, for whatever cause, voids all that was done for the next.
 
-// A passage is one step's microbatches under one key.
+// A trainer that is later than half of its stage by this, and by a quarter of the step, loses its microbatches.
+const leastGrace = 2 * time.Second
+
+// A passage is an undecided step, open or not, with what the conductor knows of it beside its table.
 type passage struct {
-	pipeline.Key
-	dealer *dealer.Dealer // nil until its first tick
-	crews  []*crew.Crew   // by stage
+	key    step.Key // with no entry
+	plan   *pb.Plan
+	crews  []*crew.Crew // by stage
+	roster crew.Roster
+	work   *step.Step      // nil until it is open
+	seats  []step.SeatView // of that, as of the last tick
+
+	askedAt, openedAt time.Time // since when a trainer has been there for it; and as this conductor saw it
+	stall             stall
 }
 
-// lacksACrew reports whether the plan has left a stage empty. The step then does not begin, so the plan that fills it can still hold for it.
-func (p *passage) lacksACrew() bool {
-	return slices.ContainsFunc(p.crews, func(c *crew.Crew) bool { return len(c.IDs) == 0 })
+func (p *passage) isAhead() bool { return p.key.Base+1 < p.key.Step }
+
+func (p *passage) isComputing() bool { return p.work != nil && !p.work.IsComplete() }
+
+// has reports whether some stage has a stint of a kind.
+func (p *passage) has(is func(*crew.Stint) bool) bool {
+	return slices.ContainsFunc(p.crews, func(c *crew.Crew) bool { return c.Has(is) })
 }
 
-// turnPassages has the passages follow a stage that opens a step. All of a pipeline's stages open the same.
-func (s *stage) turnPassages() {
-	if !s.isPipelined() || s.plan == nil {
-		return
-	}
-	overlaps := s.settings.Pipeline.Overlap
-	goesOn := s.last != nil && s.last.Aborted == "" && proto.Equal(s.last.Edition, s.edition())
-	keys := []pipeline.Key{{Plan: s.plan.Version, Step: s.step, Ahead: overlaps && goesOn}}
-	if overlaps {
-		keys = append(keys, pipeline.Key{Plan: s.plans.For(s.index, s.step+1).Version, Step: s.step + 1, Ahead: true})
-	}
-	passages := make([]*passage, len(keys))
-	for i, key := range keys {
-		if passages[i] = s.passageOf(key); passages[i] == nil {
-			passages[i] = s.newPassage(key)
+// accountOf is nil if the volunteer has said nothing of the open step.
+func (p *passage) accountOf(v *volunteer) *pb.SeatAccount {
+	for _, account := range v.last.GetWork().GetSteps() {
+		if p.work != nil && message.ToKey(account.Key) == p.work.Key() {
+			return account
 		}
 	}
-	s.passages, s.passage = passages, passages[0]
-	if d := s.passage.dealer; d != nil {
-		d.Before = nil
+	return nil
+}
+
+// turnPassages has the passages follow the stages, the plans and the queue.
+func (c *Conductor) turnPassages(now time.Time) {
+	s := c.stages[0] // all are at one step
+	if !c.isPipelined() || s.plan == nil {
+		return
+	}
+	overlaps := c.settings.Pipeline.Overlap
+	keys := []step.Key{{Step: s.step, Plan: s.plan.Version, Base: s.step - 1}}
+	if overlaps && s.last != nil && s.last.Aborted == "" && proto.Equal(s.last.Edition, s.edition()) {
+		keys[0].Base--
+	}
+	if overlaps {
+		keys = append(keys, step.Key{Step: s.step + 1, Plan: c.plans.For(0, s.step+1).Version, Base: s.step - 1})
+	}
+	c.passages = each(keys, func(key step.Key) *passage {
+		p := c.passageOf(key)
+		if p == nil {
+			p = c.newPassage(key)
+		}
+		p.plan = c.plans.For(0, key.Step)
+		return p
+	})
+	for _, work := range c.queue.Open() {
+		if p := c.passageOf(work.Key()); p != nil && work.Shape == c.shapeOf(p) {
+			p.work, p.openedAt = work, cmp.Or(p.openedAt, now)
+		} else {
+			work.Doom(step.Abort{Cause: step.Cancelled, Detail: "the run's recipe was replaced while the step was open"})
+		}
 	}
 }
 
-func (c *commons) passageOf(key pipeline.Key) *passage {
-	if i := slices.IndexFunc(c.passages, func(p *passage) bool { return p.Key == key }); i >= 0 {
+// passageOf takes a key with any entry, and may return nil.
+func (c *commons) passageOf(key step.Key) *passage {
+	key.Entry = 0
+	if i := slices.IndexFunc(c.passages, func(p *passage) bool { return p.key == key }); i >= 0 {
 		return c.passages[i]
 	}
 	return nil
 }
 
-func (c *commons) newPassage(key pipeline.Key) *passage {
-	p := &passage{Key: key}
+func (c *commons) newPassage(key step.Key) *passage {
+	p := &passage{key: key}
 	for _, s := range c.stages {
-		p.crews = append(p.crews, crew.New(key, plans.PeersIn(s.plans.For(s.index, key.Step), s.index), recordedCamps))
+		own := crew.New(key, s.index, plans.PeersIn(c.plans.For(s.index, key.Step), s.index))
+		for _, id := range own.IDs {
+			if v := c.volunteers[id]; v != nil {
+				own.Hear(id, v.last.GetWork())
+			}
+		}
+		p.crews = append(p.crews, own)
 	}
 	return p
 }
 
-func (c *Conductor) noteWorkings(id uint64, report *pb.Report) {
-	for _, p := range c.passages {
-		for _, crew := range p.crews {
-			crew.Hear(id, report.Life, p.In(report))
+func (c *commons) shapeOf(p *passage) step.Shape {
+	settings := controls.Pipeline(c.settings, p.plan)
+	return step.Shape{Stages: len(c.stages), Microbatches: int(settings.Microbatches), Ring: settings.Ring}
+}
+
+// oldest is the stages' own step. Without a pipeline or a plan it is blank.
+func (c *commons) oldest() *passage {
+	if len(c.passages) == 0 {
+		return &passage{}
+	}
+	return c.passages[0]
+}
+
+// muster shows the crews their peers. After a takeover, one that has yet to be heard is taken to be the worker that the table has.
+func (c *Conductor) muster(now time.Time, p *passage) {
+	seated := map[uint64]step.Worker{}
+	if p.work != nil {
+		p.seats = p.work.Seats()
+	}
+	for _, seat := range p.seats {
+		if stint := p.crews[seat.Stage].Stints[seat.Peer]; stint != nil {
+			stint.HasWorked = true
+		}
+		if seat.Fault == 0 {
+			seated[seat.Peer] = seat.Worker
 		}
 	}
-}
-
-// dealer is that of the open step, or nil.
-func (c *commons) dealer() *dealer.Dealer {
-	if len(c.passages) == 0 {
-		return nil
+	peers := make([][]crew.Peer, len(c.stages))
+	for stage, own := range p.crews {
+		for _, id := range own.IDs {
+			v := c.volunteer(now, id)
+			worker := step.Worker{Peer: id, Incarnation: cmp.Or(v.last.GetLife(), seated[id].Incarnation)}
+			if v.silence(now) != nil || worker.Incarnation == 0 {
+				continue
+			}
+			work := v.last.GetWork()
+			peers[stage] = append(peers[stage], crew.Peer{
+				Worker: worker, Form: &v.form, Work: work, IsReachable: v.address() != "", Site: v.site, Link: c.linkOf(v),
+				IsOff: v.restsUnder(p.plan) || v.onlyAggregates() || work.GetIdle() || work.GetLeaving(), Hindrance: c.stages[stage].whyUnfit(now, p, v),
+				IsSpare: c.spareIDs[id], IsSeated: seated[id] == worker, Probation: v.conduct.Left,
+			})
+		}
 	}
-	return c.passages[0].dealer
+	oldest, deadline := c.oldest(), controls.Deadline(c.settings, p.plan)
+	grace := min(max(leastGrace, seconds(p.roster.TakesS(c.shapeOf(p).Microbatches)/4)), max(leastGrace, deadline/2))
+	p.roster = crew.Muster(now, p.crews, peers, crew.Terms{
+		Pipeline: controls.Pipeline(c.settings, p.plan), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (oldest.work != nil && oldest.work.IsComplete()),
+		Grace: grace, LongestGrace: max(grace, deadline/2), Mixes: slices.ContainsFunc(c.stages, func(s *stage) bool { return guard.Quarrels(guard.Of(s.last)) != nil }),
+	})
+	if p.askedAt = cmp.Or(p.askedAt, now); !c.isAskedFor(now, p) {
+		p.askedAt = time.Time{}
+	}
 }
 
-// stint is that of the open step. Without a pipeline it is blank.
+func (c *commons) linkOf(v *volunteer) float64 {
+	return min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely)
+}
+
+// isAskedFor reports whether a trainer is there for a step, by the word of a peer that is.
+func (c *commons) isAskedFor(now time.Time, p *passage) bool {
+	return slices.ContainsFunc(p.crews, func(own *crew.Crew) bool {
+		return slices.ContainsFunc(own.IDs, func(id uint64) bool { return own.Stints[id].IsThere() && c.volunteers[id].silence(now) == nil })
+	})
+}
+
+// whyUnfit is empty unless a volunteer's gradient could not be made, or would not count.
+func (s *stage) whyUnfit(now time.Time, p *passage, v *volunteer) string {
+	switch seat := s.seatOf[v.id]; {
+	case !s.hasMemory(v):
+		return "it lacks the memory"
+	case v.quarantined:
+		return "its link cannot send a gradient within the deadline"
+	case p == s.oldest() && !s.mayContribute(now, seat):
+		return "its stage's round has had to do without it"
+	}
+	return ""
+}
+
+// stint is that of the stage's step. Without a pipeline it is blank.
 func (s *seat) stint() *crew.Stint {
-	if p := s.stage.passage; p != nil && !s.guest {
+	if p := s.stage.oldest(); p.crews != nil && !s.guest {
 		return p.crews[s.stage.index].Stints[s.id]
 	}
 	return &crew.Stint{}
 }
 
-// shift is the peer's account of the open step, or nil.
-func (s *seat) shift() *pb.Shift {
-	if s.stage.passage == nil {
-		return nil
-	}
-	return s.stage.passage.In(s.last)
+// sightings are what the peer has had from its neighbours in the stage's step.
+func (s *seat) sightings() []*pb.Sighting {
+	return s.stage.oldest().accountOf(s.volunteer).GetSightings()
 }
 
-// passagesToRecord returns the stage's part in each.
-func (s *stage) passagesToRecord() (passages []*pb.Passage) {
-	for _, p := range s.passages {
-		passages = append(passages, p.crews[s.index].ToRecord())
+// cellsOwed is its share of that step, as of the last tick.
+func (s *seat) cellsOwed() (cells int) {
+	for _, view := range s.stage.oldest().seats {
+		if view.Peer == s.id {
+			cells += view.Owed
+		}
 	}
-	return passages
+	return cells
+}
+
+// cellsCounted are those in its hand-in.
+func (s *seat) cellsCounted() (cells int) {
+	for _, c := range s.contributions {
+		cells += message.CountCells(c.Cells)
+	}
+	return cells
+}
+
+// visits is how many cells of the stage one microbatch has.
+func (s *stage) visits() int {
+	return step.Shape{Microbatches: 1, Ring: s.settings.Pipeline.GetRing()}.Width(s.index)
+}
+
+// lostMicrobatches counts those that the stage's average lacks.
+func (s *stage) lostMicrobatches() uint32 {
+	cells := 0
+	for _, seat := range those(s.seats, (*seat).isMember) {
+		cells += seat.cellsCounted()
+	}
+	return uint32(max(0, int(controls.Pipeline(s.settings, s.plan).GetMicrobatches())-cells/s.visits()))
+}
+
+// crews are the stage's own, in all passages.
+func (s *stage) crews() []*crew.Crew {
+	return each(s.passages, func(p *passage) *crew.Crew { return p.crews[s.index] })
 }
 
 // awaitsRecord reports whether microbatches wait for a record of the stage, and one can be made.
 func (s *stage) awaitsRecord() bool {
-	return !s.isStale() && slices.ContainsFunc(s.passages, func(p *passage) bool { return !p.crews[s.index].IsStored() })
+	return !s.isStale() && slices.ContainsFunc(s.crews(), func(c *crew.Crew) bool { return !c.IsStored() })
 }
 
-func (s *stage) noteStored(passages []*pb.Passage) {
-	for _, stored := range passages {
-		if p := s.passageOf(pipeline.KeyOf(stored)); p != nil {
-			p.crews[s.index].Stored = stored
+// tellCrews gives each of the stage's crews each of a record's passages. That of the last step has the open one's too.
+func (s *stage) tellCrews(m *pb.Membership, tell func(*crew.Crew, *pb.Passage)) {
+	for _, own := range s.crews() {
+		for _, stored := range m.Passages {
+			tell(own, stored)
 		}
 	}
 }
 
-// inheritPassages takes a record of any step, as that of the last has the open one's passage too.
-func (s *stage) inheritPassages(passages []*pb.Passage) {
-	for _, stored := range passages {
-		if p := s.passageOf(pipeline.KeyOf(stored)); p != nil {
-			p.crews[s.index].Inherit(stored)
-		}
-	}
-}
-
-// isDoneWithout reports whether a step that is computed ahead has others' microbatches, and none of a seat's.
-// To catch up would not give it the state that they need, so the round would wait only for a weight of 0.
+// isDoneWithout reports whether a step that is computed ahead is open, and a seat has no part in it.
+// To catch up would not give it the state that the microbatches need.
 func (s *stage) isDoneWithout(late *seat) bool {
-	return s.passage != nil && s.passage.Ahead && !late.didMicrobatches() && s.count((*seat).didMicrobatches) > 0
+	p := s.oldest()
+	return p.work != nil && p.isAhead() && !late.stint().HasWorked
 }

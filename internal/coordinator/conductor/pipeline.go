@@ -2,183 +2,181 @@ package conductor
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
-	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/placement"
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/message"
+)
+
+// Package step decides all about a pipeline's steps. This file gives it the reports and the ledger's entries, and is its world.
+
+const (
+	// A step may get no further for this many times what it should take in all, and for a deadline.
+	patience = 3
+	// Whatever that is, there is time to find a worker that holds it up, and to repair that.
+	leastPatience, mostPatience = 30 * time.Second, time.Hour
 )
 
 // piping is the conductor's part in a run with microbatches.
 type piping struct {
-	passages   []*passage     // of the open step and, with overlap, the next
-	lastDealer *dealer.Dealer // whose wiring is warm
-	// inheritedStep is the last step whose microbatches an earlier conductor may have dealt, or 0. It knew no plan after inheritedPlan.
-	inheritedStep uint64
-	inheritedPlan uint64
-	isForsaken    bool // see noteForsaken
-	watchedAt     time.Time
-	// These are of the latest survey.
-	matched  [][2]uint64
-	leadsS   map[uint64]float64
-	spareIDs map[uint64]bool
+	queue    *step.Queue
+	passages []*passage // the stages' own step and, with overlap, the next
+	// writing is the proposal that is on its way to the ledger, or nil.
+	writing *step.Entry
+	orders
+	watchedAt time.Time
+	spareIDs  map[uint64]bool // of the latest survey
+}
+
+// A Write is one transaction in a pipeline's ledger.
+type Write struct {
+	Entry *pb.Entry
+	// Receipts are by stage, if the entry ends a step.
+	Receipts []*pb.Receipt
+	// Needed is the first entry that must be kept.
+	Needed uint64
 }
 
 func (c *commons) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
 
-func (c *Conductor) inheritPipeline() {
-	if len(c.passages) > 0 {
-		c.inheritedStep, c.inheritedPlan = c.passages[len(c.passages)-1].Step, c.plans.Newest().Version
+// openQueue takes the entries that the ledger has kept.
+func (c *Conductor) openQueue(entries []*pb.Entry) {
+	config, first := step.Config{Depth: 1, Forgo: float64(c.settings.Pipeline.GetForgo())}, uint64(1)
+	if c.settings.Pipeline.GetOverlap() {
+		config.Depth = 2
+	}
+	if len(entries) > 0 {
+		first = entries[0].Number
+	}
+	c.queue = step.New(config, c.stages[0].last.GetStep(), first)
+	for _, entry := range entries {
+		c.queue.Stored(message.ToEntry(entry))
 	}
 }
 
-// runPipeline shows the dealers the swarm, and sends the courses that have changed.
-func (c *Conductor) runPipeline(now time.Time) {
+// hearWork takes a volunteer's latest report.
+func (c *Conductor) hearWork(v *volunteer) {
+	for _, p := range c.passages {
+		for _, own := range p.crews {
+			own.Hear(v.id, v.last.Work)
+		}
+	}
+	widthOf := func(key step.Key) int {
+		if p := c.passageOf(key); p != nil {
+			return c.shapeOf(p).Width(0)
+		}
+		return 0
+	}
+	c.queue.Hear(message.ToReport(v.last.Work, step.Worker{Peer: v.id, Incarnation: v.last.Life}, widthOf))
+}
+
+// lead moves the steps on, and sends the orders that have changed.
+func (c *Conductor) lead(now time.Time) {
 	if len(c.passages) == 0 || c.isRecovering() {
 		return
 	}
-	c.endStepForRollback(now)
-	c.noteForsaken()
-	var news []uint64
-	var before *dealer.Dealer
 	for _, p := range c.passages {
-		news = append(news, c.runPassage(now, p, before)...)
-		before = p.dealer
+		c.muster(now, p)
 	}
-	slices.Sort(news)
-	for _, id := range slices.Compact(news) {
-		if v := c.volunteers[id]; v != nil && v.hello != nil {
-			c.order(v, now, &pb.Order{})
-		}
+	if c.writing == nil {
+		c.propose(now)
+	}
+	c.instruct(now)
+}
+
+func (c *Conductor) propose(now time.Time) {
+	oldest := c.oldest()
+	takes := seconds(min(patience*oldest.roster.TakesS(c.shapeOf(oldest).Microbatches), mostPatience.Seconds()))
+	longest := max(leastPatience, c.stages[0].deadline, takes)
+	c.queue.SetPatience(longest)
+	c.watchStall(now, longest)
+	c.reconsider(now)
+	c.endHopeless(now)
+	c.queue.Tick(now, world{c})
+	if c.writing = c.queue.Proposal(); c.writing != nil {
+		c.shared.out.Entry = &Write{Entry: message.FromEntry(*c.writing), Receipts: c.conclude(now, c.writing.Records[0]), Needed: c.queue.Needed()}
 	}
 }
 
-// noteForsaken finds a step that was begun ahead, and that no trainer has come back for. They may all have done their last,
-// so it stays open as one would that had not begun.
-func (c *Conductor) noteForsaken() {
-	isAwaited := func(s *stage) bool { return s.started() || s.isDecided() }
-	c.isForsaken = c.passages[0].Ahead && !slices.ContainsFunc(c.stages, isAwaited)
+// isConcluding reports whether the stages' verdicts are on their way to the ledger.
+func (c *commons) isConcluding() bool {
+	return c.writing != nil && (c.writing.Records[0].Commit != nil || c.writing.Records[0].Abort != nil)
 }
 
-// runPassage takes the dealer of the step before, if that is open. It returns the peers whose courses have changed.
-func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer) (news []uint64) {
-	step := p.Step
-	plan := c.plans.For(0, step)
-	if p.dealer == nil {
-		config := dealer.Config{Key: p.Key, Pipeline: controls.Pipeline(c.settings, plan), Deadline: controls.Deadline(c.settings, plan), Previous: c.lastDealer, Matched: c.matched}
-		config.Inherited = step <= c.inheritedStep && plan.Version <= c.inheritedPlan
-		p.dealer = dealer.New(config)
+// Entered says that the ledger holds the last write. Send its orders, and then call Resume.
+func (c *Conductor) Entered(now time.Time, write *Write) {
+	entry := *c.writing
+	c.logRepairs(entry)
+	ended := c.queue.Stored(entry)
+	if c.writing = nil; len(ended) > 0 {
+		c.judgeWorkers(ended[0])
 	}
-	d := p.dealer
-	wasRunning := d.IsRunning()
-	d.Before, c.lastDealer = before, d
-	stages := make([][]dealer.Peer, len(c.stages))
-	for i, s := range c.stages {
-		if before == nil && (s.round.IsTimed() || s.isDecided()) {
-			d.Close(i)
-		}
-		stages[i] = s.describeCrew(now, p, plan)
+	if write.Receipts != nil {
+		c.Stored(now, write.Receipts...)
 	}
-	pauses := p.lacksACrew() || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.pausesFor(now) != nil || s.holdsMicrobatches(step) })
-	news = d.Tick(now, stages, !pauses && !controls.Halts(plan) && !c.plans.MayChange(0, step))
-	for _, crew := range p.crews {
-		news = append(news, crew.ClearShowings()...)
-		c.bar(p, crew)
-	}
-	if wasRunning && !d.IsRunning() {
-		took, dealt, lost := d.Account(now)
-		c.log.Info("microbatches are over", "step", step, "plan", plan.Version, "took", took, "dealt", dealt, "again", d.Repeated(), "lost", lost)
-	}
-	return news
+	c.turnPassages(now)
+	c.lead(now)
 }
 
-func (s *stage) describeCrew(now time.Time, p *passage, plan *pb.Plan) (peers []dealer.Peer) {
-	crew := p.crews[s.index]
-	for _, id := range crew.IDs {
-		v, stint := s.volunteer(now, id), crew.Stints[id]
-		peer, shift := s.describe(now, v), p.In(v.last)
-		peer.Shift, peer.Away, peer.Declines = cmp.Or(shift, peer.Shift), v.sitsOut.lasted > s.deadline/2, shift.GetDeclines()
-		peer.Barred, peer.HasHandedIn = slices.Contains(crew.Stored.GetBarred(), id), p == s.passage && s.seatOf[id].Known()
-		stint.WasAway = stint.WasAway || (p.dealer.IsRunning() && !peer.Present)
-		peer.Idled = v.restsUnder(plan)
-		peers = append(peers, peer)
+// A world answers the queue.
+type world struct{ *Conductor }
+
+// Plan lets a step open once every stage has a trainer for it. Until then a new plan or a pause can still hold for it, and no data is skipped.
+func (w world) Plan(number, _ uint64) (step.Key, step.Shape, bool) {
+	i := slices.IndexFunc(w.passages, func(p *passage) bool { return p.key.Step == number })
+	if i < 0 {
+		return step.Key{}, step.Shape{}, false
 	}
-	s.excuseStrays(crew, peers)
-	return peers
+	p := w.passages[i]
+	holdsUp := func(s *stage) bool {
+		return !p.crews[s.index].Has((*crew.Stint).IsReady) || s.pausesFor(w.tickedAt) != nil || s.holdsMicrobatches()
+	}
+	isOfOneEdition := proto.Equal(p.plan.Controls.GetEdition(), w.stages[0].edition())
+	return p.key, w.shapeOf(p), isOfOneEdition && !controls.Halts(p.plan) && !w.plans.MayChange(0, number) && !slices.ContainsFunc(w.stages, holdsUp)
 }
 
-func (c *Conductor) bar(p *passage, crew *crew.Crew) {
-	for _, id := range p.dealer.Gone() {
-		if crew.Bar(id) {
-			c.log.Info("its microbatches are dealt again", "peer", c.volunteers[id].name, "step", p.Step)
-		}
+func (w world) Roster(key step.Key) [][]step.Candidate {
+	if p := w.passageOf(key); p != nil {
+		return p.roster.Stages
 	}
+	return make([][]step.Candidate, len(w.stages))
 }
 
-func (s *seat) isBarred() bool {
-	return s.stage.passage != nil && slices.Contains(s.stage.passage.crews[s.stage.index].Recorded.Barred, s.id)
+// Round has news only of the oldest step, as a stage has one round at a time.
+func (w world) Round(key step.Key, stage int) step.Round {
+	if s := w.stages[stage]; s.followed != nil && s.followed.Key() == key {
+		return s.roundNews()
+	}
+	return step.Round{}
 }
 
-// refuseBarred drops those that hand in a gradient though they are barred or on probation, and reports whether there were any.
-// It must come before each attempt to commit.
-func (s *stage) refuseBarred(now time.Time) (wait bool) {
-	for _, seat := range s.seats {
-		switch {
-		case !seat.isMember() || seat.Weight() == 0 || !s.isPipelined():
-			continue
-		case seat.isBarred():
-			seat.rejected = seat.dropped(pb.Drop_REASON_SILENT, "it was silent, cut off or restarted amid the microbatches, so its own were dealt again")
-		case seat.wasExcused():
-			seat.rejected = seat.dropped(pb.Drop_REASON_BAD_INPUT, "it was given no microbatches, so its weight must be 0")
-		default:
-			continue
-		}
-		s.refuse(now, seat, seat.rejected)
-		wait = true
-	}
-	return wait
+// IsAwaited is false of a step that was begun ahead, until some trainer shows that the one before was not its last.
+func (w world) IsAwaited(step.Key) bool {
+	p, hasStayed := w.oldest(), w.tickedAt.Sub(w.stages[0].openedAt) > w.stages[0].deadline
+	isAsked := func(p *passage) bool { return !p.askedAt.IsZero() }
+	return !p.isAhead() || p.work.IsComplete() || (isAsked(p) && hasStayed) || slices.ContainsFunc(w.passages[1:], isAsked) || w.stages[0].holdsEditionUp()
 }
 
-// endStepForRollback keeps a rollback from waiting for the other stages' rounds. Its holders might return meanwhile.
-func (c *Conductor) endStepForRollback(now time.Time) {
-	lost := slices.IndexFunc(c.stages, func(s *stage) bool { return s.rollsBack })
-	for _, s := range c.stages {
-		if lost >= 0 && !s.isDecided() {
-			s.endForRollback(func() {
-				s.abort(now, fmt.Sprintf("stage %d of the pipeline has lost steps, so every stage rolls back", lost))
-			})
-		}
-	}
-}
+// isPiping reports whether the stage's step is open, or about to be.
+func (c *commons) isPiping() bool { return c.firstUnpiped() > c.oldest().key.Step }
 
-func (c *commons) describe(now time.Time, v *volunteer) dealer.Peer {
-	return dealer.Peer{
-		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
-		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
-		Follows: v.last != nil && v.last.Epoch == c.epoch, Spare: c.spareIDs[v.id],
+// firstUnpiped is the step after the last of which that is so, or 0.
+func (c *commons) firstUnpiped() (number uint64) {
+	for _, work := range c.queue.Open() {
+		number = work.Key().Step + 1
 	}
-}
-
-// excuseStrays keeps microbatches from the replicas that are on probation, unless nobody else could do them.
-// Those with the least of it left then work.
-func (s *stage) excuseStrays(crew *crew.Crew, peers []dealer.Peer) {
-	least := math.MaxInt
-	for _, peer := range peers {
-		if seat := s.seatOf[peer.ID]; seat != nil && seat.isMember() && peer.Present && peer.TakesMicrobatches() {
-			least = min(least, seat.conduct.Left)
-		}
+	for _, r := range cmp.Or(c.writing, &step.Entry{}).Records {
+		number = max(number, r.Step+1)
 	}
-	for i, peer := range peers {
-		probation := s.volunteers[peer.ID].conduct.Left
-		peers[i].Excused = peer.Excused || probation > least
-		crew.Stints[peer.ID].NoteExcused(probation > 0 && peers[i].Excused)
-	}
+	return number
 }
 
 func (c *commons) hasMemory(v *volunteer) bool {
@@ -191,41 +189,6 @@ func (c *commons) neededMemoryBytes(v *volunteer) uint64 {
 		return 0
 	}
 	return uint64(c.work().StageBytes())
-}
-
-// coursesOf returns a volunteer's for the open step and for the next. Either may be nil.
-func (c *commons) coursesOf(v *volunteer) (open, next *pb.Course) {
-	var courses [2]*pb.Course
-	for i, p := range c.passages {
-		if p.dealer == nil {
-			continue
-		}
-		if course := p.dealer.Course(v.id); course != nil {
-			s := c.stages[course.Stage]
-			course.Cleared, course.Sketched = p.crews[s.index].Stints[v.id].Cleared(), s.last.GetSketched()
-			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
-			course.Shunned = append(guard.Shunned(v.id, guard.Of(s.last)), guard.Shunned(v.id, guard.Of(s.receivers(false).last))...)
-			courses[i] = course
-		}
-	}
-	return courses[0], courses[1]
-}
-
-// isPiping reports whether the open step's microbatches have begun, or may have under an earlier conductor.
-func (s *stage) isPiping() bool { return s.firstUnpiped() > s.step }
-
-// firstUnpiped is the step after the last of which that is so, or 0.
-func (s *stage) firstUnpiped() (step uint64) {
-	for _, p := range s.passages {
-		mayHaveAsked := func(id uint64) bool {
-			v := s.volunteers[id]
-			return v == nil || v.hello == nil || p.In(v.last).GetAsked()
-		}
-		if (p.dealer != nil && p.dealer.HasBegun()) || (p.Step <= s.inheritedStep && !p.lacksACrew() && slices.ContainsFunc(p.crews[s.index].IDs, mayHaveAsked)) {
-			step = p.Step + 1
-		}
-	}
-	return step
 }
 
 // resultNorm is the norm of the result that a pipeline's stage commits: the median of what its holders have measured.

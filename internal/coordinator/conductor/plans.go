@@ -22,8 +22,7 @@ func (c *commons) waitingFor(v *volunteer) *pb.Position {
 
 // hasBegun reports whether the run has seen a hand-in.
 func (c *Conductor) hasBegun() bool {
-	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.last != nil || s.started() }) ||
-		(c.dealer() != nil && c.dealer().HasBegun())
+	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.last != nil || s.started() }) || c.isPiping()
 }
 
 // Control gives the organiser's controls, which may be nil or old. New ones call for a plan.
@@ -47,7 +46,7 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 	for _, named := range found.Sites(sites) {
 		c.place(c.volunteers[named.ID], named.Site)
 	}
-	c.matched, c.leadsS, c.spareIDs = found.Matched, found.LeadsS, found.Spares
+	c.spareIDs = found.Spares
 	if controls.IsChanging(c.controls) {
 		found.Placed = c.withoutMoves(found.Placed)
 	}
@@ -103,8 +102,8 @@ func (c *Conductor) PlanStored(now time.Time) {
 			s.endRehearsal()
 			s.open(now)
 		}
-		s.turnPassages()
 	}
+	c.turnPassages(now)
 	for _, v := range c.volunteers {
 		maps.DeleteFunc(v.roundTrip, func(other uint64, _ time.Duration) bool { return c.volunteers[other] == nil })
 	}

@@ -166,7 +166,7 @@ func (s *stage) period() time.Duration {
 func (s *stage) pulls() []float64 {
 	pulls, sum, known := make([]float64, len(s.peers)), 0.0, 0.0
 	for i, seat := range s.seats {
-		if pulls[i] = math.Sqrt(float64(max(1, seat.shift().GetLoad().GetTaken()))); seat.lastPull() > 0 {
+		if pulls[i] = math.Sqrt(float64(max(1, seat.cellsOwed()))); seat.lastPull() > 0 {
 			sum, known = sum+seat.lastPull(), known+pulls[i]
 		}
 	}

@@ -16,11 +16,11 @@ func (s *seat) serveProbation(receipt *pb.Receipt) {
 func (s *seat) showing(receipt *pb.Receipt) probation.Showing {
 	switch {
 	case (s.stage.hasDiverged(s) || s.stage.workedAstray(s)) && receipt.Sketch != nil:
-		if s.stage.isPipelined() && s.stage.hasSpoilt(s) {
+		if s.stage.hasSpoilt(s) {
 			return probation.Spoilt
 		}
 		return probation.Astray
-	case s.stint().HasSplit != "" || s.stage.workedUnchecked(s): // or it could abort every step
+	case s.stint().Misweighed != nil || s.stage.workedUnchecked(s): // or it could abort every step
 		return probation.Spoilt
 	case s.isCounted() && receipt.Aborted == "":
 		return probation.Sound

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -66,7 +67,7 @@ func (c *Conductor) Recorded(now time.Time, record *pb.RoundRecord) {
 	c.recording = false
 	for _, m := range record.Memberships {
 		s := c.stages[m.Schedule.Stage]
-		s.noteStored(m.Passages)
+		s.tellCrews(m, (*crew.Crew).NoteStored)
 		if m.Closed && s.isOwn(m.Schedule) && !s.round.IsClosed() {
 			if s.round.Recorded(m.Schedule.Attempt); s.round.IsClosed() {
 				s.log.Debug("closed", "stage", s.index, "step", s.step, "after", s.elapsed(now))
@@ -117,10 +118,10 @@ func (s *stage) membership() *pb.Membership {
 	camps := s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)] // one sketch for each, so that a record does not grow by one for each vote
 	if !s.started() || s.schedule == nil {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
-		return &pb.Membership{Schedule: schedule, Camps: camps, Passages: s.passagesToRecord()}
+		return &pb.Membership{Schedule: schedule, Camps: camps, Passages: each(s.crews(), (*crew.Crew).ToRecord)}
 	}
 	schedule := s.schedule
-	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Passages: s.passagesToRecord(), Schedule: &pb.Schedule{
+	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Passages: each(s.crews(), (*crew.Crew).ToRecord), Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors, Seats: each(s.peers, (*seat).message),
 	}}

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -160,21 +159,6 @@ func (s *seat) contributes() bool {
 	}
 	return !s.weightless
 }
-
-// didMicrobatches reports whether the peer may have taken any of this step's, finished or not. The word of one that was
-// on probation throughout does not count, or it could spoil every step.
-func (s *seat) didMicrobatches() bool {
-	if s.wasExcused() {
-		return false
-	}
-	if s.stint().SatInAnotherLife(s.last.GetLife()) {
-		return true // its count went with that life
-	}
-	shift := cmp.Or(s.shift(), s.last.GetShift())
-	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
-}
-
-func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 
 // handIn is the peer's offer, unless the step is paused or may not begin, or its key is held.
 func (s *seat) handIn() *pb.HandIn {

@@ -25,7 +25,10 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		Begun: s.hasBytesMoving(), LastCall: boundless, Deadline: boundless,
 	}
 	situation.Guessed = each(links.All, func(link bandwidth.Link) bool { return !link.Limited })
-	elapsed := s.plannedElapsed(now)
+	var elapsed time.Duration // on the round's clock
+	if s.round.IsTimed() {
+		elapsed = s.elapsed(now)
+	}
 	if s.started() {
 		situation.LastCall, situation.Deadline = s.round.LastCall().Sub(now).Seconds(), (s.deadline - s.elapsed(now)).Seconds()
 		situation.Overdue = s.isDisturbed() && situation.Deadline < 0
@@ -38,8 +41,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
 		if seat.isExpected() {
-			peer.ReadyIn = max(0, seat.lateBy-seat.lead()-elapsed).Seconds()
-			situation.Busy[forecast.Uplink(seat.index)] += max(0, -seat.lead()-elapsed).Seconds() // with microbatches
+			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()
 		}
 		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
 	}

@@ -66,7 +66,6 @@ type attempt struct {
 	ballot   alarm.Ballot
 	tally    alarm.Tally // as last counted
 	auditor  uint64      // the archive whose sketch that went by, or 0
-	passage  *passage    // nil without a pipeline
 	guard    *guard.Step
 	legacy   legacy
 	recorded recorded
@@ -90,7 +89,6 @@ type attempt struct {
 	excerpts    excerpts
 	announcedAt time.Time
 
-	closedAt      time.Time // since when its microbatches have been over, and some peer has had a way to its state
 	firstHandInAt time.Time // when it was heard of
 	oneShortAt    time.Time // since when the attempt has lacked one disk only
 	retriedAt     time.Time
@@ -121,6 +119,9 @@ type attempt struct {
 }
 
 func (s *stage) started() bool { return s.round.IsStarted() }
+
+// isEarly reports whether a pipeline's round has some contributions, and its clock waits for the last.
+func (s *stage) isEarly() bool { return s.started() && !s.round.IsTimed() }
 
 // elapsed is the time since the first hand-in.
 func (s *stage) elapsed(now time.Time) time.Duration { return now.Sub(s.round.StartedAt()) }
@@ -155,7 +156,7 @@ func (s *stage) open(now time.Time) {
 	s.attempt = attempt{step: step, plan: s.plans.For(s.index, step), openedAt: now, changed: true, ballot: shown, pacer: pacer.New(now)}
 	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, guard.Of(s.last))
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
-	if s.turnPassages(); s.plan == nil || s.index >= len(s.plan.Stages) {
+	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
 	}
 	groups, asked := s.plan.Stages[s.index].Groups, keepers.Again(s.registrar.Custodians(s.index), s.last, s.registrar.Turns)
@@ -181,8 +182,8 @@ func (s *stage) open(now time.Time) {
 }
 
 func (s *stage) tick(now time.Time) {
-	if s.isEarly() && !s.isDecided() {
-		s.round.StartEarly(now)
+	if s.isPipelined() && !s.isConcluding() {
+		s.followStep(now, s.oldest().work)
 	}
 	if !s.isOpen() || s.canWait(now) {
 		return
@@ -201,7 +202,7 @@ func (s *stage) tick(now time.Time) {
 	s.awaitMachines(now)
 	s.startForOutsiders(now)
 	s.liftHolds(now)
-	if s.startForDealer(now); due {
+	if due {
 		s.settleCuts(now)
 	}
 	if s.started() {
@@ -331,45 +332,18 @@ func (s *stage) take(now time.Time, seat *seat, h *pb.HandIn) {
 func (s *stage) startForOutsiders(now time.Time) {
 	for _, seat := range s.seats {
 		isOutsider := seat.Known() && !seat.isMember() && !s.isPipelined()
-		if isOutsider && seat.absence(now) == nil && !seat.isEarly() {
+		if isOutsider && seat.absence(now) == nil {
 			s.startFor(now, seat)
 		}
 	}
 }
 
-// startForDealer has the clock run from the end of the stage's microbatches if no hand-in follows within the deadline,
-// since the other stages wait for this one. One that does starts the clock as usual, so that it has all its time to upload.
-// The others wait without a clock only while nobody has a way to this stage's state.
-func (s *stage) startForDealer(now time.Time) {
-	if s.round.IsTimed() || s.dealer() == nil {
-		return
+// startFor takes a hand-in as the start of a round without microbatches. Neither a trainer that runs ahead nor a time
+// without a conductor counts, nor news that was long in coming.
+func (s *stage) startFor(now time.Time, seat *seat) {
+	if !s.round.IsTimed() {
+		s.start(now, latest(seat.handedInAt, s.openedAt, s.awaitedAt, now.Add(-s.deadline/2)))
 	}
-	mustEnd := s.holdsEditionUp() && !s.dealer().IsRunning()
-	if !mustEnd && (!s.dealer().HasEnded(s.index) || s.isForsaken || s.awaits != "") {
-		s.closedAt = time.Time{}
-		return
-	}
-	hasWay := func(seat *seat) bool {
-		return seat.absence(now) == nil && (s.hasWayToState(seat) || s.lacksOnlyATrainer(seat))
-	}
-	if s.closedAt.IsZero() || !mustEnd && !slices.ContainsFunc(s.seats, hasWay) {
-		s.closedAt = now
-	} else if now.Sub(s.closedAt) > s.deadline {
-		s.start(now, s.closedAt)
-	}
-}
-
-// hasWayToState reports whether a seat has a state of the stage to go on from, is offered one, or needs none.
-func (s *stage) hasWayToState(seat *seat) bool {
-	standing := seat.last.GetStanding()
-	if standing == nil {
-		return true
-	}
-	if standing.Stuck {
-		return false
-	}
-	inMemory := standing.Trainer != nil && int(standing.Trainer.Stage) == s.index
-	return inMemory || s.hasFile(seat) || s.lag(seat.volunteer, s.position()).StateBytes > 0
 }
 
 // start gets the round under way, and sets its clock going at some time, unless that is zero.

@@ -126,7 +126,7 @@ func (s *stage) starvesJoiners() bool {
 // whyPausing is empty unless the open step waits for a respite to end.
 func (s *stage) whyPausing(now time.Time) string {
 	joiner := s.pausesFor(now)
-	if joiner == nil || s.dealer() == nil || s.dealer().HasBegun() {
+	if joiner == nil || s.isPiping() {
 		return ""
 	}
 	return fmt.Sprintf("%s can catch up with its few members only between steps, and lacks %.1f MB. That lasts ten deadlines at most; `swarmweave revoke %s` ends it",

@@ -7,7 +7,7 @@ import "fmt"
 // workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.
 func (s *stage) workedAstray(seat *seat) bool {
 	right, own := s.tally.Winner.GetSketch(), seat.sketch()
-	if s.passage != nil && s.passage.Ahead {
+	if s.oldest().isAhead() {
 		right, own = s.last.Sketch, nil // the last step's hand-ins have shown that state
 	} else if seat.isActive() && !seat.Known() {
 		return false
@@ -17,9 +17,6 @@ func (s *stage) workedAstray(seat *seat) bool {
 
 // whyTainted says why no stage of a pipeline may apply the step, or is empty. It does not matter why the replica is out.
 func (s *stage) whyTainted() string {
-	if !s.isPipelined() {
-		return ""
-	}
 	for _, seat := range s.seats {
 		if s.hasSpoilt(seat) {
 			return fmt.Sprintf("%s did microbatches on other weights than its stage's, which spoils every stage's gradient: "+
@@ -32,13 +29,12 @@ func (s *stage) whyTainted() string {
 	return ""
 }
 
-// workedUnchecked reports whether a seat is out, and has shown no sketch of the state on which it did microbatches, where
-// others have. Once two replicas have agreed on one, its peer gives such a trainer no tasks.
+// workedUnchecked reports whether a seat has shown no sketch of the state on which it did microbatches, where others have,
+// and no hand-in of it will. Once two replicas have agreed on one, its peer gives such a trainer no tasks.
 func (s *stage) workedUnchecked(seat *seat) bool {
-	isOut := (!seat.isMember() && seat.sketch() == nil) || seat.stint().Life != seat.last.GetLife()
-	return seat.stint().NeverShowed() && isOut && s.tally.Winner != nil
+	return seat.stint().NeverShowed() && seat.sketch() == nil && !seat.isExpected() && s.tally.Winner != nil
 }
 
 func (s *stage) hasSpoilt(seat *seat) bool {
-	return s.workedAstray(seat) || (s.hasDiverged(seat) && seat.didMicrobatches())
+	return seat.stint().HasWorked && (s.workedAstray(seat) || s.hasDiverged(seat))
 }

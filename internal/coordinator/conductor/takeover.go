@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -50,7 +51,7 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 		if m.Schedule.GetStep() == s.step {
 			s.inheritVotes(m)
 		}
-		s.inheritPassages(m.Passages)
+		s.tellCrews(m, (*crew.Crew).Inherit)
 	}
 }
 
@@ -129,14 +130,13 @@ func (s *stage) recover(now time.Time) {
 	}
 }
 
-// firstHandIn is when a member first handed in, by its own word, or zero if none has but the early.
+// firstHandIn is when a member first handed in, by its own word, or zero if none has.
 func (s *stage) firstHandIn() (first time.Time) {
-	computing := slices.ContainsFunc(s.seats, (*seat).isEarly)
 	for _, seat := range s.seats {
 		at := cmp.Or(s.legacy.shownAt, s.bornAt) // it may never say again, and the last conductor may have outlived its term
-		if h := seat.handIn(); h.GetId() != 0 && !seat.wasReleased() {
+		if h := seat.handIn(); h.GetId() != 0 {
 			at = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
-		} else if !seat.Known() || computing {
+		} else if !seat.Known() {
 			continue
 		}
 		if seat.isMember() && (first.IsZero() || at.Before(first)) {

@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/routes"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
 const (
@@ -38,6 +39,8 @@ type volunteer struct {
 
 	commit.Detector
 	conduct    probation.Conduct
+	form       crew.Form
+	work       *pb.WorkOrder // see work.go
 	repose     rest.Repose
 	life       churn.Life
 	backAt     time.Time // when its last quiet spell ended

@@ -103,16 +103,9 @@ func (s *stage) whyUnseconded() string {
 }
 
 // holdsMicrobatches reports whether a production pipeline begins no further step, so that the plan which helps can hold for it.
-// What an earlier conductor may have begun must end.
-func (s *stage) holdsMicrobatches(step uint64) bool {
+func (s *stage) holdsMicrobatches() bool {
 	waits := s.awaits != "" && !s.isDecided()
-	return s.isProduction() && step > s.inheritedStep && (waits || s.registrar.AwaitsSecond(s.index))
-}
-
-// holdsTrainersUp reports whether some of a pipeline's trainers have asked for a step that is held.
-func (c *Conductor) holdsTrainersUp() bool {
-	hasAsked := func(s *stage) bool { return s.count(func(seat *seat) bool { return seat.shift().GetAsked() }) > 0 }
-	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.holdsMicrobatches(s.step) }) && slices.ContainsFunc(c.stages, hasAsked)
+	return s.isProduction() && (waits || s.registrar.AwaitsSecond(s.index))
 }
 
 // skipToHelp aborts a waiting step if the peers that would end the wait have seats only from a later one, and reports whether it did.

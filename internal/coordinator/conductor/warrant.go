@@ -12,14 +12,6 @@ import (
 
 // Package warrant says whether a step may commit. This file shows it the evidence, and takes back the verdicts that it objects to.
 
-// objectTo says why the stage, taken alone, may not store a commitment, or is nil.
-func (s *stage) objectTo(now time.Time, commitment *pb.Receipt) *warrant.Objection {
-	if objections := warrant.Check(warrant.Step{Stages: []warrant.Stage{s.evidence(now, commitment)}}); objections != nil {
-		return &objections[0]
-	}
-	return nil
-}
-
 // evidence goes by the very latest news, which the round hears only at its next review, and not at all once it is decided.
 func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	s.noteSharers()
@@ -93,34 +85,12 @@ func (s *stage) hasWaitedOut(now time.Time, objection *warrant.Objection) bool {
 // reconsider asks again about the commits that have yet to leave for the ledger: those that are about to, and those that wait
 // for a pipeline's other stages.
 func (c *Conductor) reconsider(now time.Time) {
-	isLeaving := func(s *stage) bool { return slices.Contains(c.shared.out.Receipts, s.verdict) }
-	decided := those(c.stages, (*stage).isDecided)
-	asked := those(decided, func(s *stage) bool { return s.verdict.Aborted == "" })
-	step := warrant.Step{IsWhole: c.isPipelined() && len(asked) == len(c.stages), IsRing: c.settings.Pipeline.GetRing()}
-	switch {
-	case !c.isPipelined():
-		asked = those(asked, isLeaving)
-	case len(asked) < len(decided), step.IsWhole && !slices.ContainsFunc(asked, isLeaving):
-		return // the step aborts, or is being written
-	}
-	for _, s := range asked {
-		evidence := s.evidence(now, s.verdict)
-		if step.IsWhole {
-			evidence.Workers = s.workers()
+	for _, s := range c.stages {
+		isLeaving := c.isPipelined() || slices.Contains(c.shared.out.Receipts, s.verdict)
+		if !s.isDecided() || s.verdict.Aborted != "" || !isLeaving {
+			continue
 		}
-		step.Stages = append(step.Stages, evidence)
-	}
-	c.heed(now, warrant.Check(step))
-}
-
-func (c *Conductor) heed(now time.Time, objections []warrant.Objection) {
-	for _, objection := range objections {
-		for _, suspect := range objection.Suspects {
-			suspect.HasSplit, suspect.Misweighed = objection.Why, suspect.Blame // before any receipt passes sentence
-		}
-	}
-	for _, objection := range objections {
-		if s := c.stages[objection.Stage]; s.isDecided() && s.verdict.Aborted == "" {
+		if objection := warrant.Check(s.evidence(now, s.verdict)); objection != nil {
 			if s.withdraw(now, objection.Why); objection.IsFinal {
 				s.abort(now, objection.Why)
 			}
@@ -133,11 +103,7 @@ func (s *stage) withdraw(now time.Time, why string) {
 	assert.That(s.isDecided(), "only a verdict is withdrawn")
 	s.log.Info("reopened", "stage", s.index, "step", s.step, "why", why)
 	s.share(func(all *shared) {
-		if i := slices.Index(all.out.Receipts, s.verdict); i >= 0 { // it has yet to leave
-			all.out.Receipts = slices.Delete(all.out.Receipts, i, i+1)
-		} else {
-			all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index))
-		}
+		all.out.Receipts = slices.DeleteFunc(all.out.Receipts, func(r *pb.Receipt) bool { return r == s.verdict })
 	})
 	s.verdict = nil
 	s.round.Reopen(now, s.took)

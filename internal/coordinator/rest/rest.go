@@ -62,11 +62,11 @@ type Seat struct {
 	*Repose
 	ID       uint64
 	Up       bandwidth.Link
-	Shift    *pb.Shift
-	Weight   float64 // that it offers
-	Reached  uint64  // its trainer's step
-	Home     bool    // it follows this stage
-	Stays    bool    // the newest plan has it here too
+	Idle     bool   // its trainer takes no microbatches
+	Worked   bool   // in the open step
+	Reached  uint64 // its trainer's step
+	Home     bool   // it follows this stage
+	Stays    bool   // the newest plan has it here too
 	Present  bool
 	Able     bool // to train
 	Member   bool
@@ -101,10 +101,9 @@ func (s Stage) wakeWanted() {
 			continue
 		}
 		seat.restedIn = s.Step
-		hasWorked := seat.Weight > 0 || (seat.Shift.GetPlan() == s.Plan.Version && seat.Shift.GetLoad().GetTaken() > 0)
 		wasNamed := s.Last.GetPlan() == s.Plan.Version && s.Last.Names(seat.ID)
 		isWanted := seat.Stays && !seat.rests(s.Newest)
-		if hasWorked || wasNamed || isWanted {
+		if seat.Worked || wasNamed || isWanted {
 			seat.Wake(s.Newest)
 		}
 	}
@@ -118,7 +117,7 @@ func (s Stage) wakeNeeded() (woken []int) {
 		case !seat.Able:
 		case seat.rests(s.Plan) || seat.rests(s.Newest):
 			woken = append(woken, i)
-		case !seat.Shift.GetIdle():
+		case !seat.Idle:
 			lacking--
 		}
 	}

@@ -27,7 +27,7 @@ type form struct {
 
 func (p Peer) figures(links *estimator.Estimator) figures {
 	f := figures{up: links.Up(p.ID).Likely, down: links.Down(p.ID).Likely, measured: p.Measured}
-	if computeS := p.Report.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
+	if computeS := p.Report.GetWork().GetComputeS(); pipeline.IsPositive(computeS) {
 		f.speed = 1 / float64(computeS)
 	}
 	return f

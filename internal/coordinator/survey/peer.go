@@ -33,7 +33,7 @@ type Peer struct {
 
 func (p Peer) hasState() bool { return p.Report.GetStanding() != nil }
 
-func (p Peer) isIdle() bool { return p.Report.GetShift().GetIdle() }
+func (p Peer) isIdle() bool { return p.Report.GetWork().GetIdle() }
 
 // placed is the peer in the planner's terms.
 func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placement.Peer {

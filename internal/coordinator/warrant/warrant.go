@@ -1,28 +1,16 @@
 // Package warrant says whether a step may commit. It is pure, and knows no clock.
 //
-// Missing evidence is never a yes. A round that has a result is asked about alone, and again with all the stages whose
-// receipts are written together, just before that write. A new condition on commits is a new clause, and belongs nowhere else.
+// Missing evidence is never a yes. A round is asked about when it has a result, and again just before its receipt is written.
+// A new condition on a stage's commit is a new clause, and belongs nowhere else. Package step holds a pipeline's stages to one batch.
 package warrant
 
-import (
-	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/crew"
-)
-
-// A Step is the stages that would commit together.
-type Step struct {
-	Stages []Stage
-	// IsWhole says that they are all the stages of a pipeline, in order.
-	IsWhole, IsRing bool
-}
+import "github.com/commonweal/swarmweave/internal/pb"
 
 // A Stage is the latest evidence for one stage's commit.
 type Stage struct {
 	Receipt *pb.Receipt
 	// Peers are its seats and its guests.
 	Peers []Peer
-	// Workers are its seats, in a whole step.
-	Workers []crew.Worker
 	// HasRevoked says that one of the peers has been revoked since the result was made.
 	HasRevoked bool
 	// Shortfall says why the members are too few of the stage, or is nil.
@@ -53,12 +41,9 @@ type Peer struct {
 
 // An Objection is why a stage may not commit.
 type Objection struct {
-	Stage uint32
-	Why   string
+	Why string
 	// IsFinal says that no later evidence can answer it, so the step aborts at once. Otherwise the round goes on until its hard end.
 	IsFinal bool
-	// Suspects may have brought it about.
-	Suspects []crew.Worker
 }
 
 // A clause is one condition on a stage. It returns nil if that holds.
@@ -66,21 +51,14 @@ type clause func(Stage) *Objection
 
 var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isOnTwoMachines, isUndisputed, isMeasuredByAnother}
 
-// Check returns each stage's first objection, or else those to the whole step. The step may commit if there are none.
-func Check(step Step) (objections []Objection) {
-	for _, stage := range step.Stages {
-		for _, holds := range clauses {
-			if objection := holds(stage); objection != nil {
-				objection.Stage = stage.Receipt.Stage
-				objections = append(objections, *objection)
-				break
-			}
+// Check returns the stage's first objection. It may commit if that is nil.
+func Check(stage Stage) *Objection {
+	for _, holds := range clauses {
+		if objection := holds(stage); objection != nil {
+			return objection
 		}
 	}
-	if objections == nil && step.IsWhole {
-		return countsTheSameMicrobatches(step)
-	}
-	return objections
+	return nil
 }
 
 func nobodyIsRevoked(s Stage) *Objection {

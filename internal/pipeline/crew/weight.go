@@ -12,27 +12,30 @@ type Blame struct {
 	Others []uint64
 }
 
-// WeighAlike allows for rounding.
-func WeighAlike(a, b float64) bool { return math.Abs(a-b) <= 1e-6*b }
+// A Worker is a member of a step whose stages' weights differ.
+type Worker struct {
+	ID                   uint64
+	Stage                int
+	Weight, Microbatches float64
+	// Blame is set in a suspect.
+	Blame *Blame
+}
+
+// weighAlike allows for rounding.
+func weighAlike(a, b float64) bool { return math.Abs(a-b) <= 1e-6*b }
+
+func worth(w Worker) float64 { return w.Weight / w.Microbatches }
 
 // WhoMisweighed finds the workers whose weight for each microbatch is not that of a clear majority. If microbatches weigh
 // unequally there is none, and it takes the one that is furthest from the median.
-func WhoMisweighed(stages [][]Worker) (suspects []Worker, cause string) {
-	isRing := slices.ContainsFunc(stages[0], func(w Worker) bool { return len(w.Sum.GetLosses()) > 0 })
-	worth := func(w Worker) float64 {
-		visits := float64(len(w.Sum.GetBackward()) + len(w.Sum.GetLosses()))
-		if isRing && w.Stage == 0 {
-			visits /= 2
-		}
-		return w.Weight / visits
-	}
-	workers := slices.DeleteFunc(slices.Concat(stages...), func(w Worker) bool { return !w.IsMember || w.Weight == 0 })
+func WhoMisweighed(stages [][]Worker) (suspects []Worker) {
+	workers := slices.DeleteFunc(slices.Concat(stages...), func(w Worker) bool { return w.Weight == 0 })
 	if len(workers) == 0 {
-		return nil, ""
+		return nil
 	}
 	slices.SortStableFunc(workers, func(a, b Worker) int { return cmp.Compare(worth(a), worth(b)) })
 	usual := worth(workers[(len(workers)-1)/2])
-	suspects = slices.DeleteFunc(slices.Clone(workers), func(w Worker) bool { return WeighAlike(worth(w), usual) })
+	suspects = slices.DeleteFunc(slices.Clone(workers), func(w Worker) bool { return weighAlike(worth(w), usual) })
 	// An honest microbatch of another weight shows in every stage. Half of them may hide a short one, so a tie proves only a heavy worker false.
 	sound := len(stages) - len(totalsOf(suspects))
 	if len(suspects) > 0 && 2*len(suspects) < len(workers) && (2*sound > len(stages) || (2*sound == len(stages) && worth(suspects[0]) > usual)) {
@@ -40,9 +43,9 @@ func WhoMisweighed(stages [][]Worker) (suspects []Worker, cause string) {
 			suspects[i].Blame = &Blame{}
 		}
 	} else {
-		suspects = []Worker{furthest(inOddStages(workers), worth, usual)}
+		suspects = []Worker{furthest(inOddStages(workers), usual)}
 	}
-	return suspects, "the weight of " + suspects[len(suspects)-1].Name + " fits its microbatches least: every stage's trainer must weigh a microbatch alike"
+	return suspects
 }
 
 // totalsOf has the workers' weights by stage.
@@ -60,7 +63,7 @@ func inOddStages(workers []Worker) []Worker {
 	odd := slices.DeleteFunc(slices.Clone(workers), func(w Worker) bool {
 		alike := 0
 		for _, total := range totals {
-			if WeighAlike(total, totals[w.Stage]) {
+			if weighAlike(total, totals[w.Stage]) {
 				alike++
 			}
 		}
@@ -73,7 +76,7 @@ func inOddStages(workers []Worker) []Worker {
 }
 
 // furthest takes workers in the order of their worth, and blames one.
-func furthest(workers []Worker, worth func(Worker) float64, usual float64) Worker {
+func furthest(workers []Worker, usual float64) Worker {
 	odd := workers[0]
 	if heaviest := workers[len(workers)-1]; worth(heaviest)/usual > usual/worth(odd) {
 		odd = heaviest

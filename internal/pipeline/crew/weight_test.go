@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
@@ -27,13 +26,12 @@ func TestAFalseWeightIsProvedOnlyWhereNobodyElseCouldHaveCausedIt(t *testing.T) 
 		stages := make([][]crew.Worker, len(c.weights))
 		for stage, weights := range c.weights {
 			for i, weight := range weights {
-				worker := crew.Worker{ID: uint64(10*stage + i + 11), Stage: stage, IsMember: true, Weight: weight, Sum: &pb.Sum{Backward: []uint32{0, 0}}}
+				worker := crew.Worker{ID: uint64(10*stage + i + 11), Stage: stage, Weight: weight, Microbatches: 2}
 				stages[stage] = append(stages[stage], worker)
 			}
 		}
 		got := ""
-		suspects, _ := crew.WhoMisweighed(stages)
-		for _, w := range suspects {
+		for _, w := range crew.WhoMisweighed(stages) {
 			got += fmt.Sprint(w.ID, " ", w.Blame.Others)
 		}
 		if got != c.want {

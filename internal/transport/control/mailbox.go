@@ -93,7 +93,6 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 		newer.Receipt = cmp.Or(newer.Receipt, older.Receipt)
 		newer.Schedule = cmp.Or(newer.Schedule, older.Schedule)
 		newer.Work = cmp.Or(newer.Work, older.Work)
-		newer.Course, newer.NextCourse = cmp.Or(newer.Course, older.Course), cmp.Or(newer.NextCourse, older.NextCourse)
 		newer.Pace = cmp.Or(newer.Pace, older.Pace)
 		for _, duty := range newer.Duties {
 			if i := slices.IndexFunc(older.Duties, func(d *pb.Duty) bool { return d.Stage == duty.Stage }); i >= 0 {

@@ -58,7 +58,6 @@ var rules = map[protoreflect.FullName]rule{
 	"Dataset.name":                {longest: 200},
 	"Dataset.description":         {longest: 200},
 	"Progress.digest":             {longest: sha256.Size},
-	"Shift.seal_key":              {longest: 32},
 	"WorkReport.seal_key":         {longest: 32},
 	"SeatAccount.counted":         {most: unbounded},
 	"SeatAccount.yielded":         {most: unbounded},
@@ -66,8 +65,6 @@ var rules = map[protoreflect.FullName]rule{
 	"Hello.version":               {longest: 64},
 	"Schedule.sealed":             {longest: unbounded},
 	"Schedule.moved_chunks":       {longest: unbounded},
-	"Sum.backward":                {most: unbounded},
-	"Sum.losses":                  {most: unbounded},
 	"Filler.bytes":                {longest: unbounded},
 
 	"Tensor.shape":                     {most: 64},

@@ -1,0 +1,66 @@
+package conductor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+// A step in which nothing is queued and no parcel arrives for this long, and for three trips, has a worker that swallows microbatches.
+const stalledAfter = 8 * time.Second
+
+// A stall is how long no parcel of a step has arrived, and no cell has been counted.
+type stall struct {
+	moves    int
+	movedAt  time.Time
+	suspects int // so far
+}
+
+func (c *commons) holders(p *passage) []crew.Holder {
+	return each(p.seats, func(seat step.SeatView) crew.Holder {
+		holder := crew.Holder{SeatView: seat}
+		if v := c.volunteers[seat.Peer]; v.last.GetLife() == seat.Incarnation {
+			holder.Sightings = p.accountOf(v).GetSightings()
+		}
+		return holder
+	})
+}
+
+// watchStall has a worker fenced that holds the oldest step up, if another can do its work. A neighbour may be denying what
+// that one has sent, so if the step stalls again it is the neighbour's turn.
+func (c *Conductor) watchStall(now time.Time, patience time.Duration) {
+	p := c.oldest()
+	holders, moves, limit := c.holders(p), 0, max(stalledAfter, seconds(3*p.roster.TripS))
+	for _, h := range holders {
+		if moves += h.Owed - h.Left; h.Queued > 0 {
+			limit = max(limit, patience/2)
+		}
+		for _, sighting := range h.Sightings {
+			moves += int(sighting.Microbatches)
+		}
+	}
+	if moves != p.stall.moves || !p.isComputing() {
+		p.stall.moves, p.stall.movedAt = moves, now
+	}
+	if p.stall.movedAt = cmp.Or(p.stall.movedAt, now); now.Sub(latest(p.stall.movedAt, c.bornAt)) <= limit {
+		return
+	}
+	suspect, isFound := crew.WhoStalls(holders)
+	if isFound && p.stall.suspects%2 == 1 {
+		suspect, isFound = crew.WhoDenies(holders, c.queue.Order(suspect.Worker).Steps[0])
+	}
+	couldTakeOver := func(other step.Candidate) bool {
+		return other.Peer != suspect.Peer && p.crews[suspect.Stage].Stints[other.Peer].IsReady()
+	}
+	if !isFound || !slices.ContainsFunc(p.roster.Stages[suspect.Stage], couldTakeOver) {
+		return
+	}
+	p.stall.movedAt, p.stall.suspects = now, p.stall.suspects+1
+	c.log.Info("it passes too few microbatches on", "stage", suspect.Stage, "step", p.key.Step, "peer", c.nameOrID(suspect.Peer))
+	for _, work := range c.queue.Open() {
+		work.Suspect(suspect.Worker)
+	}
+}
