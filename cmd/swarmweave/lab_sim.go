@@ -6,8 +6,10 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/lab/sim"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -15,7 +17,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,states,custody,beginning,ties,ring,idling,overlap,hangs,haste,exodus,lagging,hitches,rogues,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, all that can befall checkpoints, the same with copies that are the last, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, one that hands in nothing at once, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, a volunteer that turns bad, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
+	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,states,custody,beginning,ties,ring,idling,overlap,hangs,churn,haste,exodus,lagging,hitches,rogues,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, all that can befall checkpoints, the same with copies that are the last, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, a pipeline that no fault may cost a step, one that hands in nothing at once, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, a volunteer that turns bad, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	// Off by default, as a run's target is. Turn it on after a change to codings, which no other story uses. Its gain was not
 	// measured (journal/77-judging-targets.md).
 	Target bool `xor:"coding" help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
@@ -28,7 +30,7 @@ type labSimCommand struct {
 	// job's path. Its gain was not measured (journal/bugs/large-state-needs-two-disks.md).
 	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
 	// Off by default, as overlap is. Turn it on after a change to the pipeline. Its gain was not measured (journal/159-overlap.md).
-	Ahead bool `help:"Give each training story a pipeline that deals a dead peer's microbatches again, and in three seeds of four has overlap."`
+	Ahead bool `help:"Give each training story a pipeline, which in three seeds of four has overlap."`
 	// Off by default, as it would change what each seed tells. Turn it on after a change to editions or replays. There is no gain
 	// to measure (journal/215-editions.md).
 	Editions bool `help:"Have the organiser of each training story change its code, take that back, and rewind across it."`
@@ -99,8 +101,8 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d objections of an archive, %d peers revoked, %d rewinds, %d runs that ended with their last step\n", s.Objections, s.Revoked, s.Rewinds, s.Endings)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
-	if c.Ahead {
-		fmt.Printf("%d microbatches computed ahead, %d passes repeated for another stage's sake\n", s.Ahead, s.Repeats)
+	if s.PipelineTally != (sim.PipelineTally{}) {
+		printPipelines(s)
 	}
 	if s.RogueTally != (sim.RogueTally{}) {
 		fmt.Printf("%d wild hand-ins left out, %d suspensions\n", s.LeftOut, s.Suspended)
@@ -124,4 +126,17 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d %s -v`", s.Failures[0].Seed, s.Failures[0].Story.Flags())
 	}
 	return ctx.Err()
+}
+
+func printPipelines(s sim.Summary) {
+	fmt.Printf("%d steps of pipelines committed, %d after a repair; %d further contributions, %d microbatches computed ahead, %d passes repeated\n",
+		s.Steps, s.Repaired, s.Folded, s.Ahead, s.Repeats)
+	var fences, aborts []string
+	for fault, count := range s.Fences[1:] {
+		fences = append(fences, fmt.Sprintf("%d %s", count, view.Fault(pb.Fault(fault+1))))
+	}
+	for cause, count := range s.Aborted {
+		aborts = append(aborts, fmt.Sprintf("%d %s", count, sim.Causes[cause]))
+	}
+	fmt.Printf("their fences: %s\ntheir aborts: %s\n", strings.Join(fences, ", "), strings.Join(aborts, ", "))
 }

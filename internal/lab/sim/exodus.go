@@ -35,7 +35,7 @@ func (w *world) brewExodus() {
 	w.calmAt = exodusLasts
 	var inMidStep func()
 	inMidStep = func() {
-		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.peer != nil && !m.peer.station.IsEmpty() }) {
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.peer != nil && m.peer.station.HasStake() }) {
 			w.strike(exodus, time.Second)
 		} else if w.now < w.calmAt {
 			w.after(w.upTo(200*time.Millisecond), inMidStep)

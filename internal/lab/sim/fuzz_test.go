@@ -53,7 +53,7 @@ func (g *garbler) report(from *peer, honest *pb.Report) *pb.Report {
 	}
 	sent := proto.CloneOf(honest)
 	for range 1 + dice.Roll(3) {
-		parts := []proto.Message{sent, sent.HandIn, sent.Progress, sent.Standing, sent.Traffic, sent.Shift, sent.Hello}
+		parts := []proto.Message{sent, sent.HandIn, sent.Progress, sent.Standing, sent.Traffic, sent.Work, sent.Hello}
 		if part := garble.Pick(dice, parts...); part.ProtoReflect().IsValid() {
 			dice.Message(part)
 		}

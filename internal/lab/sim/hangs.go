@@ -54,16 +54,16 @@ func inStage(strike func(*world, *machine, time.Duration)) func(*world, *machine
 
 // checkHangs bounds a whole step, with its microbatches and the wait for other stages, from the first trainer that asks for it.
 func (j *judge) checkHangs(report *pb.Report) {
-	w, shift := j.w, report.Shift
-	if w.story != Hangs || !shift.GetAsked() || shift.Step != w.ledger.openStep(0) {
+	w, step := j.w, j.w.ledger.openStep(0)
+	if w.story != Hangs || !asksFor(report, step) {
 		return
 	}
 	isAwake := func(m *machine) bool { return m.habits.hungUntil <= w.now }
 	isHeld := j.stepClock != nil && slices.ContainsFunc(j.stepClock.held, func(s span) bool { return s.to > w.now })
-	if j.askedStep != shift.Step || isHeld || (shift.Ahead && !slices.ContainsFunc(w.machines, isAwake)) { // nobody waits for such a step
-		j.askedStep, j.askedAt = shift.Step, w.now
+	if j.askedStep != step || isHeld || !slices.ContainsFunc(w.machines, isAwake) { // nobody waits for such a step
+		j.askedStep, j.askedAt = step, w.now
 	}
 	if took, allowed := w.now-j.askedAt, microbatchesTake+w.hardEnd(); took > allowed {
-		j.violate(hardEnds, "step %d is undecided %v after a trainer asked for it", shift.Step, took)
+		j.violate(hardEnds, "step %d is undecided %v after a trainer asked for it", step, took)
 	}
 }

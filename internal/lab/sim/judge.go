@@ -84,7 +84,8 @@ type judge struct {
 
 	casebook
 	admissions
-	verdicts map[stepKey][]verdict // by each conductor that has come to one
+	logbook
+	endedIn map[stepKey]uint64 // the last epoch that has sent a receipt to the ledger
 
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
@@ -120,7 +121,7 @@ func newJudge(w *world) judge {
 		rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{heldAt: map[heldKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
-		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
+		unreached: map[uint32][]span{}, endedIn: map[stepKey]uint64{}, logbook: logbook{tries: map[uint64]*try{}},
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]float64{},
 		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
@@ -316,17 +317,15 @@ func (j *judge) decided(r *pb.Receipt) {
 	w := j.w
 	w.say("ledger", "stores %s", w.describeReceipt(r))
 	j.noteWoken(r)
-	verdict := j.verdictBehind(r)
-	j.checkTime(verdict)
-	j.checkDrops(verdict)
+	j.checkTime(r)
+	j.checkDrops(r)
 	j.countAvoidable(r)
-	j.checkAdmission(verdict)
-	j.checkSmallBatch(verdict)
+	j.checkAdmission(r)
 	j.checkGuard(r)
 	j.checkRollback(r)
 	j.checkRollbacksAreKept(r)
 	if w.hasState() {
-		j.checkAlarm(verdict)
+		j.checkAlarm(r)
 	}
 	if r.Aborted != "" {
 		w.tally.Aborts++

@@ -29,8 +29,7 @@ func (j *judge) shown(p *peer, m model) {
 func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	key := stepKey{report.Stage, report.Step}
 	c := j.origins[handInKey{from.id, report.Step, allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}}]
-	// The round may have ended already, with its receipt waiting for the pipeline's other stages.
-	isOver := slices.ContainsFunc(j.verdicts[key], func(v verdict) bool { return v.isHeldIn(report.Epoch) })
+	isOver := j.endedIn[key] == report.Epoch
 	isNoted := slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == from.id && v.heardIn == report.Epoch })
 	if c != nil && report.HandIn.Sketch != nil && !isOver && !isNoted {
 		j.votes[key] = append(j.votes[key], vote{from.id, c.model, report.Epoch})

@@ -34,7 +34,7 @@ func (j *judge) handedIn(p *peer, step uint64, named allreduce.Contribution, dat
 
 func (j *judge) handInOf(r *pb.Receipt, m *pb.Receipt_Member) handIn {
 	h, ok := j.handIns[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}]
-	if !ok {
+	if isIdle := j.w.isPipelined() && m.Weight == 0; !ok && !isIdle {
 		j.violate(rightAverage, "%s never handed in %016x with weight %g for step %d", j.w.nameOf(m.Id), m.HandIn, m.Weight, r.Step)
 	}
 	return h

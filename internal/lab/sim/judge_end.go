@@ -34,9 +34,6 @@ func (j *judge) noteElection(t *term) {
 		}
 	}
 	j.inOffice = t
-	for stage := range j.w.settings.Stages {
-		j.endWait(stepKey{stage, j.w.ledger.openStep(int(stage))})
-	}
 }
 
 // endUnreached ends the time for which a new conductor had yet to hear any of a stage's peers, unless it has ended.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -134,21 +133,5 @@ func (j *judge) checkShortfall(r *pb.Receipt) {
 	}
 	if worst.isEnough() || (w.now-firstAt < w.deadline() && refused <= worst.present) {
 		j.violate(enoughWeight, "step %d is aborted after %v, with the turnout %+v: %s", r.Step, w.now-firstAt, worst, r.Aborted)
-	}
-}
-
-// checkSmallBatch holds an abort for too few microbatches against what the stage's members have handed in.
-func (j *judge) checkSmallBatch(r *pb.Receipt) {
-	if !strings.Contains(r.Aborted, "microbatches were done, and a step needs half") {
-		return
-	}
-	done := 0.0
-	for _, id := range j.w.awake(r.Stage, r.Step) {
-		if offers := j.offersOf(id, r); len(offers) > 0 && r.DropOf(id) == nil {
-			done += slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
-		}
-	}
-	if 2*done >= float64(j.w.settings.Pipeline.GetMicrobatches()) {
-		j.violate(sameBatch, "step %d is aborted, though stage %d has counted %g microbatches: %s", r.Step, r.Stage, done, r.Aborted)
 	}
 }

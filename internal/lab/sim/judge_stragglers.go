@@ -34,7 +34,7 @@ func (j *judge) arrived(from *peer, f wire.Frame) {
 func (j *judge) checkStragglers(key stepKey, clock *roundClock) {
 	w, s := j.w, j.schedules[[2]uint64{clock.epoch, uint64(key.stage)}]
 	began := max(clock.firstHeardAt, clock.oldestAt)
-	if w.now-began <= w.deadline()+finishing || s.GetStep() != key.step || len(j.verdicts[key]) > 0 {
+	if w.now-began <= w.deadline()+finishing || s.GetStep() != key.step || j.endedIn[key] != 0 || j.isRepaired(key.step) {
 		return
 	}
 	excuses := slices.Concat(j.leaderless, j.outages, j.unreached[key.stage])
@@ -54,7 +54,7 @@ func (j *judge) straggles(s *pb.Schedule, seat *pb.Seat, began time.Duration) bo
 	key := [2]uint64{seat.Id, s.Step}
 	offers, d := j.offers[key], j.deliveries[key]
 	if len(offers) == 0 {
-		return true
+		return !j.w.isPipelined() // where it may have nothing to hand in
 	}
 	vector, owesASoundOwner := 0, false
 	for _, slice := range s.Slices {

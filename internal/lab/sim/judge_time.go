@@ -27,6 +27,7 @@ const (
 type span struct{ from, to time.Duration }
 
 // A roundClock starts when the conductor in office hears of any seat's hand-in for its open step.
+// In a pipeline it must have heard of contributions with all of the stage's microbatches.
 type roundClock struct {
 	epoch     uint64
 	startedAt time.Duration
@@ -40,6 +41,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 		return
 	}
 	j.noteLeader()
+	j.noteAccounts(t, report.Work)
 	j.checkHangs(report)
 	j.noteArchive(from, report.Archive)
 	if !from.isForger() { // its states are nothing that a stage could go on from
@@ -53,7 +55,11 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	}
 	key := stepKey{report.Stage, report.Step}
 	j.checkHold(t, from, key)
-	if j.showsHandIn(t, from, report) {
+	showsHandIn := j.showsHandIn(t, from, report)
+	if showsHandIn {
+		j.noteWitness(from, report)
+	}
+	if j.w.isPipelined() && j.isWhole(t, key) || !j.w.isPipelined() && showsHandIn {
 		if j.clocks[key] == nil {
 			j.clocks[key] = &roundClock{firstHeardAt: now}
 		}
@@ -61,8 +67,9 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 		if clock.epoch != t.epoch {
 			clock.epoch, clock.startedAt, clock.oldestAt = t.epoch, now, now
 		}
-		j.noteHandIn(clock, from, report)
-		j.noteWitness(from, report)
+		if !j.w.isPipelined() {
+			j.noteHandIn(clock, from, report)
+		}
 	}
 	if clock := j.clocks[key]; clock != nil && clock.epoch == t.epoch {
 		j.checkHardEnd(key, clock)
@@ -72,7 +79,6 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 }
 
 // showsHandIn reports whether a report has a hand-in, under the conductor's latest schedule, of a step that is not paused.
-// That of a released peer counts only once its stage's microbatches are over.
 func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
 	s := from.member.Schedule()
 	if report.HandIn.GetId() == 0 || report.Serial != t.announced[report.Stage] || s.Serial != report.Serial {
@@ -80,15 +86,14 @@ func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
 	}
 	seat, _ := s.Seat(from.id)
 	isGone := report.Leaving || slices.Contains(j.w.revoked, from.id)
-	early := report.Shift.GetEarly() && !report.Shift.Closed && report.Shift.Step == report.Step && report.Shift.Plan == report.Plan
-	return (s.IsMember(seat) || !isGone) && !early && !controls.Halts(j.w.ledger.planFor(report.Step))
+	return (s.IsMember(seat) || !isGone) && !controls.Halts(j.w.ledger.planFor(report.Step))
 }
 
 // checkClock bounds the time for which one conductor leaves a step undecided.
 func (j *judge) checkClock(key stepKey, clock *roundClock) {
 	w := j.w
 	allowed := w.deadline() + finishing
-	if w.now-clock.startedAt <= allowed {
+	if w.now-clock.startedAt <= allowed || j.isRepaired(key.step) { // a repair has until the hard end
 		return
 	}
 	if w.climate != stragglers {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -23,22 +24,25 @@ func (w *world) positions() int {
 	return int(w.settings.Stages)
 }
 
-// cargo is what a microbatch must carry over the boundary before a stage.
-func (w *world) cargo(at pass, boundary int, backward bool) []byte {
+// cargo is what a microbatch must carry over the boundary before a stage. Its first bytes also tell the masks that were drawn for it.
+func (w *world) cargo(at pass, boundary int, backward bool, draw uint64) []byte {
 	if at.stage = boundary; boundary == 0 || boundary == w.positions() {
 		return nil
 	}
-	return model{weights: xxhash.Sum64(fmt.Append(nil, at, backward))}.dump(int(w.settings.Pipeline.ActivationBytes))
+	data := model{weights: xxhash.Sum64(fmt.Append(nil, at, backward))}.dump(int(w.settings.Pipeline.ActivationBytes))
+	binary.LittleEndian.PutUint64(data, draw)
+	return data
 }
 
-// tasked checks a task as the trainer gets it, and returns its output.
-func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) []byte {
-	backward := task.Pass == station.Backward
-	in, out := at.stage, at.stage+1
-	if backward {
-		in, out = out, in
-	} else if task.Pass == station.Loss {
-		out = in
+// tasked checks a task as the trainer gets it. It returns the draws of its microbatch, as far as there are any yet.
+func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) draws {
+	drawn, isKept := sitting.kept[at.microbatch]
+	backward, want := task.Pass == station.Backward, j.w.cargo(at, at.stage+1, true, drawn.out)
+	if !backward {
+		if drawn = (draws{}); len(task.Input) > 0 {
+			drawn.in = binary.LittleEndian.Uint64(task.Input)
+		}
+		want = j.w.cargo(at, at.stage, false, drawn.in)
 	}
 	if s := p.member.Schedule(); at.ahead && at.step == s.Step+1 {
 		if at.plan < s.Plan {
@@ -47,10 +51,13 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) []
 	} else if at.plan != s.Plan || at.stage%int(j.w.settings.Stages) != int(s.Stage) {
 		j.violate(plansInOrder, "%s computes for stage %d of plan %d, having acknowledged stage %d of plan %d", p.name, at.stage, at.plan, s.Stage, s.Plan)
 	}
-	if !bytes.Equal(task.Input, j.w.cargo(at, in, backward)) {
+	if backward && isKept && len(want) > 0 && len(task.Input) == len(want) && binary.LittleEndian.Uint64(task.Input) != drawn.out {
+		j.violate(rightState, "%s is given the gradient of another forward pass of microbatch %d in step %d", p.name, at.microbatch, at.step)
+	}
+	if !bytes.Equal(task.Input, want) {
 		j.violate(plansInOrder, "%s is given bytes that are not those of microbatch %d in step %d under plan %d", p.name, at.microbatch, at.step, at.plan)
 	}
-	if task.Pass != station.Loss && sitting.kept[at.microbatch] != backward {
+	if task.Pass != station.Loss && isKept != backward {
 		j.violate(countedOnce, "%s is given microbatch %d out of turn", p.name, at.microbatch)
 	}
 	if at.microbatch >= uint64(j.w.settings.Pipeline.Microbatches) {
@@ -59,7 +66,7 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) []
 	if first := j.firstTasks[p]; first.step < at.step || (first.step == at.step && (first.plan != at.plan || first.ahead != at.ahead)) {
 		j.firstTasks[p] = firstTask{at.plan, at.step, at.ahead, j.w.now}
 	}
-	return j.w.cargo(at, out, task.Pass != station.Forward)
+	return drawn
 }
 
 // A firstTask is when a peer, in one life, began on the microbatches of its latest step.
@@ -87,17 +94,17 @@ func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
 	key := handInKey{p.id, c.step, named}
 	// All hand-ins of weight 0 have one name. One on wrong weights is rightly refused, whatever a later life hands in.
 	if earlier := j.origins[key]; earlier == nil || named.Weight > 0 || !j.w.hasState() || j.looksTrue(earlier.model) {
-		j.origins[key] = c
+		made, sat := *c, *c.sitting // which may go on
+		made.sitting, j.origins[key] = &sat, &made
+	}
+	if j.w.isPipelined() && j.clocks[stepKey{c.stage, c.step}] == nil && named.Weight > 0 && !p.station.At(c.step).GetComplete() {
+		j.w.tally.Early++
 	}
 }
 
 // checkOrigins holds each member's gradient against the receipt that counts it.
 func (j *judge) checkOrigins(r *pb.Receipt) {
-	w, countedBy := j.w, map[pass]uint64{}
-	visits := 1
-	if r.Stage == 0 {
-		visits += w.positions() - int(w.settings.Stages)
-	}
+	w, countedBy, visits := j.w, map[pass]uint64{}, j.w.visits(r.Stage)
 	for _, m := range r.Members {
 		c, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}], w.nameOf(m.Id)
 		if m.Weight == 0 {
@@ -110,6 +117,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		if w.isPipelined() && m.Claim()*float64(visits) != float64(len(c.finished)) && !w.rogue.hasBoasted(m, r) {
 			j.violate(countedOnce, "%s has weight %g in step %d, but finished %d microbatches", name, m.Weight, r.Step, len(c.finished))
 		}
+		j.checkCells(name, m, c.finished)
 		for _, at := range c.finished {
 			if at.plan != r.Plan || at.stage%int(w.settings.Stages) != int(r.Stage) {
 				j.violate(plansInOrder, "%s is counted in stage %d under plan %d, with a microbatch of stage %d under plan %d", name, r.Stage, r.Plan, at.stage, at.plan)
@@ -131,6 +139,9 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 
 // checkBatch holds a committed step's stages to one batch, by what their trainers have summed.
 func (j *judge) checkBatch(step []*pb.Receipt) {
+	if j.w.tally.Steps++; j.isRepaired(step[0].Step) {
+		j.w.tally.Repaired++
+	}
 	counted := make([][]uint64, j.w.positions())
 	for _, r := range step {
 		for _, m := range r.Members {
@@ -146,6 +157,9 @@ func (j *judge) checkBatch(step []*pb.Receipt) {
 		r, all := step[position%len(step)], int(j.w.settings.Pipeline.Microbatches)
 		if slices.Sort(numbers); !slices.Equal(numbers, counted[0]) {
 			j.violate(sameBatch, "step %d has the microbatches %v in stage 0, and %v in stage %d", r.Step, counted[0], numbers, position)
+		}
+		if j.w.story == Churn && len(numbers) < all {
+			j.violate(commits, "step %d has only %d of %d microbatches", r.Step, len(numbers), all)
 		}
 		if 2*len(numbers) < all || int(r.LostMicrobatches) != all-len(numbers) {
 			j.violate(sameBatch, "step %d has %d of %d microbatches, and its receipt calls %d lost", r.Step, len(numbers), all, r.LostMicrobatches)

@@ -47,26 +47,18 @@ func (j *judge) workIn(from, to uint64) []span {
 type stepClock struct {
 	epoch, plan, step uint64
 	askedAt           time.Duration
-	handedInAt        time.Duration            // in any stage
-	closedAt          map[uint32]time.Duration // by stage
 	// A stage may wait without end while none of its peers can go on from a state.
 	ableAt [mostStages]time.Duration
 	unable [mostStages][]span
 	held   []span // in which `status` said that some stage of a production run waits for more machines
 }
 
-// noteClose is told of each course that a conductor sends.
-func (j *judge) noteClose(t *term, course *pb.Course) {
-	c := j.stepClock
-	if c == nil || !course.GetClosed() || t.epoch != c.epoch || course.Plan != c.plan || course.Step != c.step {
-		return
-	}
-	if _, noted := c.closedAt[course.Stage]; !noted {
-		c.closedAt[course.Stage] = j.w.now
-	}
+// asksFor reports whether a trainer is there for a step's microbatches, or waits for their end.
+func asksFor(report *pb.Report, step uint64) bool {
+	return slices.ContainsFunc(report.Work.GetAsks(), func(ask *pb.Ask) bool { return ask.Step == step && (ask.Serves || ask.Waits) })
 }
 
-// checkStep bounds a step's microbatches, and each stage's round from their end.
+// checkStep bounds a step's microbatches. From their end, each stage's round has a clock of its own.
 func (j *judge) checkStep(t *term, report *pb.Report) {
 	w, step := j.w, j.w.ledger.openStep(0)
 	plan := w.ledger.planFor(step)
@@ -75,14 +67,11 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 	}
 	c := j.stepClock
 	if c == nil || c.epoch != t.epoch || c.plan != plan.Version || c.step != step {
-		if shift := report.Shift; !shift.GetAsked() || shift.Plan != plan.Version || shift.Step != step {
+		if !asksFor(report, step) {
 			return
 		}
-		c = &stepClock{epoch: t.epoch, plan: plan.Version, step: step, askedAt: w.now, closedAt: map[uint32]time.Duration{}}
+		c = &stepClock{epoch: t.epoch, plan: plan.Version, step: step, askedAt: w.now}
 		j.stepClock = c
-	}
-	if report.Step == step && report.HandIn.GetId() != 0 && c.handedInAt == 0 {
-		c.handedInAt = w.now
 	}
 	if report.Step != step || report.Plan != plan.Version || !canGoOn(report) {
 		return
@@ -93,26 +82,17 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 	}
 	c.ableAt[key.stage] = w.now
 
-	// A hand-in within a deadline starts the round's clock. Otherwise it runs from the close.
-	what, from, allowed := "its microbatches ended", c.closedAt[key.stage], w.deadline()+w.hardEnd()
-	if from == 0 {
-		what, from, allowed = "a trainer asked for microbatches, which still go on", c.askedAt, microbatchesTake
-		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.habits.sluggishUntil > c.askedAt }) {
-			allowed *= sluggishBy
-		}
+	allowed := microbatchesTake
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.habits.sluggishUntil > c.askedAt }) {
+		allowed *= sluggishBy
 	}
-	if report.Shift.GetAhead() && c.closedAt[key.stage] != 0 { // until somebody hands in, nobody waits for a step that was begun ahead
-		from = max(from, cmp.Or(c.handedInAt, w.now))
-	}
-	if w.now-from <= allowed {
+	if clock := j.clocks[key]; w.now-c.askedAt <= allowed || clock != nil && clock.epoch == t.epoch {
 		return
 	}
-	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], j.waitsForOthers(key))
-	if c.closedAt[key.stage] == 0 {
-		excuses = slices.Concat(excuses, c.held, j.throttles, j.workIn(step, step)) // microbatches have no deadline, and take as long as the links need
-	}
-	if led := (span{from, w.now}).outside(excuses); led > allowed {
-		j.violate(hardEnds, "stage %d holds step %d up %v after %s; the limit is %v", key.stage, step, led, what, allowed)
+	// Microbatches have no deadline, and take as long as the links need. They wait for a stage that has no state.
+	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], c.held, j.throttles, j.workIn(step, step), []span{j.stalls[key]})
+	if led := (span{c.askedAt, w.now}).outside(excuses); led > allowed {
+		j.violate(hardEnds, "stage %d holds step %d up %v after a trainer asked for microbatches, which still go on; the limit is %v", key.stage, step, led, allowed)
 	}
 }
 

@@ -14,6 +14,7 @@ type ledger struct {
 	epoch       uint64
 	plans       []*pb.Plan
 	receipts    [][]*pb.Receipt // by stage; the first is step 1
+	entries     []*pb.Entry     // of a pipeline, those that are still needed
 	checkpoints []*pb.Checkpoint
 	record      *pb.RoundRecord
 	recordedAt  time.Duration
@@ -72,12 +73,18 @@ func (l *ledger) stageOf(id, step uint64, otherwise int) int {
 	return otherwise
 }
 
-// commit stores receipts in one transaction.
-func (l *ledger) commit(receipts []*pb.Receipt) {
+// commit stores receipts and an entry, either of which may be nil, in one transaction.
+func (l *ledger) commit(entry *pb.Entry, needed uint64, receipts []*pb.Receipt) {
+	if entry != nil {
+		l.judge.entered(entry, receipts)
+		l.entries = append(slices.DeleteFunc(l.entries, func(old *pb.Entry) bool { return old.Number < needed }), entry)
+	}
 	for _, receipt := range receipts {
 		l.store(receipt)
 	}
-	l.judge.checkAllOrNone(receipts[0].Step)
+	if receipts != nil {
+		l.judge.checkAllOrNone(receipts[0].Step)
+	}
 }
 
 // store takes a receipt of the current epoch. The real ledger would refuse one that does not fit, and so

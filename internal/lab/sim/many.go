@@ -73,6 +73,7 @@ func (t *Tally) add(other Tally) {
 	t.Fetched += other.Fetched
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)
+	t.PipelineTally.add(other.PipelineTally)
 	t.RogueTally.add(other.RogueTally)
 	t.AttritionTally.add(other.AttritionTally)
 	t.GigabytesTally.add(other.GigabytesTally)

@@ -1,12 +1,41 @@
 package sim
 
 import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	api "github.com/commonweal/swarmweave/trainer"
 )
+
+// A script is how a machine's trainer does microbatches. The zero value contributes whenever it is asked, and says that it is alive.
+type script struct {
+	handsInOnce bool // as those of release 0.2.0 do
+	// Only those ignore a task's repeat, and so must be given none.
+	ignoresRepeats bool
+	hasDropout     bool
+	beatsWhileHung bool // as when its GPU hangs
+}
+
+// chooseScripts has all trainers contribute in five seeds of eight, and some or all hand in once in the others.
+// It has dice of its own, so that a seed's swarm and faults do not depend on it.
+func (w *world) chooseScripts(seed uint64) {
+	d := dice{rand.New(rand.NewPCG(seed, 670))}
+	once, dropout := pick(d, 0, 0, 0, 0, 0, 0.3, 0.7, 1), pick(d, 0, 0, 0.3, 1)
+	if w.story == Churn {
+		once = 0
+	}
+	for i := range w.scripts {
+		s := script{handsInOnce: d.chance(once), hasDropout: d.chance(dropout), beatsWhileHung: d.chance(0.5)}
+		s.ignoresRepeats = s.handsInOnce && !w.looksAhead && d.chance(0.5)
+		w.scripts[i] = s
+	}
+}
+
+func (m *machine) script() script { return m.w.scripts[m.index] }
 
 // A sitting is a trainer's work on the microbatches of one step.
 type sitting struct {
@@ -16,10 +45,17 @@ type sitting struct {
 	asking   *request // while that lasts
 	isSeated bool
 	over     bool
-	kept     map[uint64]bool // between their two passes
+	kept     map[uint64]draws // between their two passes
+	// finished has the passes of all its sums. The tally and the losses are of the last.
 	finished []pass
 	losses   int
 	tally    station.Tally
+
+	// serial is that of the contribution which is due, or 0.
+	serial       uint64
+	contributing *request
+	// handedIn is the mean of its contributions so far.
+	handedIn gradient
 }
 
 // A pass is a microbatch at one stage.
@@ -30,35 +66,45 @@ type pass struct {
 	ahead      bool
 }
 
+// The draws of a forward pass stand for the masks behind its input, and behind its output.
+type draws struct{ in, out uint64 }
+
 // serve takes a sitting as far as it can go now.
 func (t *trainer) serve(s *sitting) (isVoid bool) {
 	p, w := t.peer, t.peer.w
 	if s.asking == nil {
-		asked := core.Request{Op: api.OpPipeline, Step: s.step, Trainer: t.word(s.base), Idle: s.isIdle, Repeats: w.looksAhead}
+		script := p.script()
+		asked := core.Request{
+			Op: api.OpPipeline, Step: s.step, Trainer: t.word(s.base), Idle: s.isIdle, Repeats: !script.ignoresRepeats, Contributes: !script.handsInOnce,
+		}
 		if s.isIdle {
 			asked.Sketch = nil // which would say that its state has changed
 		}
-		s.asking, s.kept = t.open(asked), map[uint64]bool{}
+		s.asking, s.kept = t.open(asked), map[uint64]draws{}
+	}
+	if s.serial != 0 {
+		if isVoid := t.contribute(s); isVoid || s.serial != 0 {
+			return isVoid
+		}
 	}
 	action := t.next(s.asking)
-	if !s.isSeated && s.asking.Course() != nil {
+	if !s.isSeated && s.asking.IsSeated() {
 		if s.isSeated = true; s.base.at != nil {
 			w.judge.shown(p, s.base)
 		}
+		t.beat()
 	}
 	switch action := action.(type) {
 	case core.Compute:
 		t.compute(s, *action.Task)
+	case core.Notify:
+		s.serial, s.tally = action.Serial, action.Tally
+		t.think(w.upTo(pick(w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
 	case core.Finish:
-		if s.tally, s.over, s.asking = action.Tally, true, nil; s.tally.Early {
-			w.tally.Early++
-			w.say(p.name, "is done before its stage")
-		}
-		if s.isSeated {
-			s.isSeated = false
+		if s.tally, s.over, s.asking = action.Tally, true, nil; s.isSeated && p.script().handsInOnce {
 			t.think(w.upTo(pick(w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
 		}
-		if action.Err != nil {
+		if s.isSeated = false; action.Err != nil {
 			w.say(p.name, "gives the microbatches of step %d up: %v", s.step, action.Err)
 		}
 		return action.Err != nil
@@ -66,9 +112,55 @@ func (t *trainer) serve(s *sitting) (isVoid bool) {
 	return false
 }
 
+// contribute hands in the sum that is due, once the trainer has applied the step before.
+func (t *trainer) contribute(s *sitting) (isVoid bool) {
+	c := t.call
+	if c == nil || c.sitting != s || t.busy {
+		return false
+	}
+	if s.contributing == nil {
+		c.vector = t.gradientFor(c)
+		s.contributing = t.open(t.handIn(c, c.vector))
+	}
+	for {
+		switch action := t.next(s.contributing).(type) {
+		case core.Inspect:
+			c.handedIn = true
+			t.offer(c, s.contributing, action.Inspector, c.vector)
+		case core.Finish:
+			if s.serial, s.contributing, s.losses = 0, nil, 0; action.Err != nil {
+				t.peer.w.say(t.peer.name, "gives its sum of step %d up: %v", s.step, action.Err)
+			}
+			return action.Err != nil
+		default:
+			return false
+		}
+	}
+}
+
+// fold returns all that a sitting has handed in, with one more gradient. The arithmetic is that of docs/coding.md.
+func (s *sitting) fold(g gradient) gradient {
+	if was := s.handedIn; was.weight > 0 && len(was.data) == len(g.data) {
+		mean := weightedMean([]weighted{{was.data, was.weight}, {g.data, g.weight}})
+		g = gradient{mean.data, mean.weight, cmp.Or(g.absurdity, was.absurdity)}
+	}
+	s.handedIn = gradient{bytes.Clone(g.data), g.weight, g.absurdity}
+	return g
+}
+
+// beat has a trainer that contributes say that it is alive.
+func (t *trainer) beat() {
+	p, script := t.peer, t.peer.script()
+	isSeated := t.ahead != nil && t.ahead.isSeated || t.call != nil && t.call.sitting != nil && t.call.isSeated
+	if isSeated && !script.handsInOnce && (p.w.now >= p.habits.hungUntil || script.beatsWhileHung) {
+		p.station.Alive()
+	}
+}
+
 // giveUp takes a nil sitting too.
 func (t *trainer) giveUp(s *sitting) {
 	if s != nil {
+		t.hangUp(s.contributing)
 		t.hangUp(s.asking)
 	}
 }
@@ -77,32 +169,52 @@ const sluggishBy = 10
 
 // compute does one pass.
 func (t *trainer) compute(s *sitting, task station.Task) {
-	p := t.peer
+	p, w := t.peer, t.peer.w
 	for _, microbatch := range task.Forget {
 		delete(s.kept, microbatch)
 	}
-	at := pass{task.Plan, s.step, task.Stage, task.Microbatch, s.asking.Course().Ahead}
+	at := pass{task.Plan, s.step, task.Stage, task.Microbatch, task.Base+2 == s.step}
 	if task.Pass == station.Loss {
 		at.stage = task.Stages
 	}
-	output := p.w.judge.tasked(p, s, at, task)
+	drawn := w.judge.tasked(p, s, at, task)
 	takes := p.computeTakes / 2
-	p.w.judge.noteWork(at, takes)
-	if p.w.now < p.habits.sluggishUntil {
+	w.judge.noteWork(at, takes)
+	if w.now < p.habits.sluggishUntil {
 		takes *= sluggishBy
 	}
 	t.think(takes, func() {
+		answer := core.Answer{Answer: api.Answer{InputSize: p.measure(at, task)}, At: p.clock()}
 		if task.Pass != station.Loss {
-			s.kept[task.Microbatch] = task.Pass == station.Forward
+			delete(s.kept, task.Microbatch)
 		}
-		if task.Repeat {
-			p.w.tally.Repeats++
-		} else if task.Pass != station.Forward {
-			s.finished, p.w.judge.finished[at] = append(s.finished, at), true
-			if task.Pass == station.Loss {
-				s.losses++
+		switch {
+		case w.now < p.habits.refusesUntil:
+			answer.Refused = true
+		case w.now < p.habits.losesUntil:
+			answer.Lost = true
+		case task.Pass == station.Forward:
+			answer.Repeatable = !p.script().handsInOnce && !p.script().hasDropout
+			if drawn.out = drawn.in; p.script().hasDropout {
+				drawn.out = w.Uint64()
 			}
+			s.kept[task.Microbatch], answer.Output = drawn, w.cargo(at, at.stage+1, false, drawn.out)
+		default:
+			answer.Output = w.cargo(at, at.stage, true, drawn.in)
+			t.add(s, at, task)
 		}
-		s.asking.Answer(p.clock(), core.Answer{Answer: api.Answer{InputSize: p.measure(at, task)}, Output: output, At: p.clock()})
+		s.asking.Answer(p.clock(), answer)
 	})
+}
+
+// add ends a backward pass or a loss.
+func (t *trainer) add(s *sitting, at pass, task station.Task) {
+	w := t.peer.w
+	if task.Repeat && !t.peer.script().ignoresRepeats {
+		w.tally.Repeats++
+		return
+	}
+	if s.finished, w.judge.finished[at] = append(s.finished, at), true; task.Pass == station.Loss {
+		s.losses++
+	}
 }

@@ -171,6 +171,7 @@ func (p *peer) sendReport() {
 		p.watchDisk()
 		p.hearControls()
 		p.tend()
+		p.trainer.beat()
 		p.trainer.poll()
 	}
 	p.reportAt = never

@@ -45,7 +45,11 @@ func (t *trainer) next(r *request) core.Action {
 	p := t.peer
 	for !r.isBlocked && !t.busy {
 		switch action := r.Advance(p.clock()).(type) {
-		case core.Notify, core.CheckHistory: // here no ledger goes back
+		case core.CheckHistory: // here no ledger goes back
+		case core.Notify:
+			if action.Event == api.EventContribute {
+				return action
+			}
 		case core.AskFirst:
 			t.ask(r, action.Request)
 		case core.ReadReceipt:

@@ -241,7 +241,8 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 		if s := rogue.suspensions[m.Id]; s != nil && r.Step > s.Step {
 			j.violate(rogueKept, "%s counts in step %d, though it is suspended since step %d", m.Name, r.Step, s.Step)
 		}
-		if !slices.ContainsFunc(j.offersOf(m.Id, r), func(o offer) bool { return o.Weight == m.Weight }) {
+		isIdle := w.isPipelined() && m.Weight == 0
+		if !isIdle && !slices.ContainsFunc(j.offersOf(m.Id, r), func(o offer) bool { return o.Weight == m.Weight }) {
 			j.violate(noneWronged, "%s counts with weight %g in step %d, which it has not handed in", m.Name, m.Weight, r.Step)
 		}
 		if m.Id == rogue.machine.id && rogue.badSteps[r.Step] && m.Weight > 0 {

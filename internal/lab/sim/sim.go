@@ -12,7 +12,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +51,7 @@ type Tally struct {
 	Guests                                                               int // owners from other stages, by the receipts
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
+	PipelineTally
 	RogueTally
 	AttritionTally
 	GigabytesTally
@@ -89,6 +89,8 @@ type world struct {
 	lag        *lag // mostly nil
 	// These make an archive story the one of disks.
 	hasBadDisks, isBehindNAT bool
+
+	scripts [mostMachines]script
 
 	previews   bool // an inspection may take long enough for parts to leave meanwhile
 	attrition  attrition
@@ -181,7 +183,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if hasBadDisks || hasForger || isMixed {
 		story = Archiving
 	}
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210, Churn: 670}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasNoise: hasNoise,
 		hasTarget: hasTarget || hasNoise || story == Gigabytes, isLarge: isLarge, isFickle: isFickle, isHasty: isHasty,
@@ -213,6 +215,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isProduction {
 		w.runTerms = pb.Terms_TERMS_PRODUCTION
 	}
+	w.chooseScripts(seed)
 	w.populate(seed)
 	w.judge.goesOn = true
 	w.brew()
@@ -241,7 +244,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	case story == Ties:
 		w.brewMishaps(seed, 0)
 		w.brewFaulty(w.dice)
-	case story != Hangs:
+	case story != Hangs && story != Churn:
 		w.brewMishaps(seed, 3)
 	}
 	if w.archive != nil {
@@ -370,6 +373,8 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = w.chooseCrews()
 		} else if w.story == Rogues {
 			peers = w.chooseRogues(seed)
+		} else if w.story == Churn {
+			peers = w.chooseChurn(seed)
 		}
 	}
 	if w.story == Guests && seed%2 == 0 {
@@ -402,10 +407,8 @@ func (w *world) imprint(m proto.Message) {
 	}
 	if order, ok := m.(*pb.Order); ok {
 		order = proto.CloneOf(order)
-		for _, course := range []*pb.Course{order.Course, order.NextCourse} {
-			for _, neighbour := range slices.Concat(course.GetBefore(), course.GetAfter()) {
-				neighbour.SealKey = nil
-			}
+		for _, neighbour := range order.Work.GetNeighbours() {
+			neighbour.SealKey = nil
 		}
 		m = order
 	}

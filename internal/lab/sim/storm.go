@@ -31,6 +31,7 @@ const (
 	writingPlan
 	storingPlan // only the training stories wait for this one
 	writingCheckpoint
+	writingRepair
 	moments
 )
 
@@ -38,6 +39,10 @@ const (
 func (w *world) brew() {
 	if w.isExodus {
 		w.brewExodus()
+		return
+	}
+	if w.story == Churn {
+		w.brewChurn()
 		return
 	}
 	begin, length := time.Duration(0), w.chooseLength()
@@ -158,6 +163,7 @@ func (w *world) strikeOne(m *machine, f fault, lasts time.Duration) {
 	w.judge.disturbances = append(w.judge.disturbances, span{w.now, until})
 	w.say("FAULT", "%s, until %.3f", strings.Replace(f.name, "@", m.name, 1), until.Seconds())
 	m.struck = m.struck || strings.Contains(f.name, "@")
+	w.judge.noteFault(m, f, until)
 	f.strike(w, m, until)
 	w.noteHandicaps()
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 )
 
 // As in package coordinator.
@@ -27,7 +26,6 @@ type term struct {
 	epoch     uint64
 	name      string
 	conductor *conductor.Conductor
-	barrier   *barrier.Barrier
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
 	hiddenUntil           [mostMachines]time.Duration
 	announced             map[uint32]uint64       // by stage: the serial of the last schedule
@@ -74,7 +72,10 @@ func (w *world) elect() *term {
 		t.knownStep[stage] = l.openStep(stage) - 1
 	}
 	w.say(t.name, "conducts")
-	t.conductor, t.barrier = conductor.New(t.clock(), config), barrier.New(w.settings, config.LastReceipts)
+	for _, entry := range l.entries {
+		config.Entries = append(config.Entries, proto.CloneOf(entry))
+	}
+	t.conductor = conductor.New(t.clock(), config)
 	for _, id := range w.revoked {
 		t.conductor.Revoke(id)
 	}
@@ -118,23 +119,14 @@ func (t *term) drain() {
 			w.judge.announced(t, s)
 			w.noteActivation(s)
 		}
-		w.judge.noteClose(t, dispatch.Order.Course)
 		w.judge.advised(dispatch.To, dispatch.Order)
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
-	for _, stage := range out.Withdrawn {
-		w.say(t.name, "withdraws the verdict of stage %d", stage)
-		w.judge.withdrawn(t, stage)
-		t.barrier.Withdraw(stage)
+	for _, receipt := range out.Receipts {
+		t.commit(nil, receipt)
 	}
-	for _, verdict := range out.Receipts {
-		w.say(t.name, "ends the round of step %d in stage %d", verdict.Step, verdict.Stage)
-		w.judge.roundEnded(t, proto.CloneOf(verdict))
-		w.imprint(verdict)
-		if receipts := t.barrier.Pass(verdict); receipts != nil {
-			t.commit(receipts)
-		}
-		w.strikeAt(writingReceipt)
+	if write := out.Entry; write != nil {
+		t.commit(write, write.Receipts...)
 	}
 	for _, c := range out.Checkpoints {
 		t.writeCheckpoint(c)
@@ -184,26 +176,44 @@ func (t *term) readLedger() {
 	t.conductor.Control(w.controls)
 }
 
-// commit stores receipts together.
-func (t *term) commit(receipts []*pb.Receipt) {
+// commit stores a plain stage's receipt, or a pipeline's entry together with any receipts.
+func (t *term) commit(write *conductor.Write, receipts ...*pb.Receipt) {
+	w := t.w
 	var written []*pb.Receipt
 	for _, receipt := range receipts {
-		t.w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
-		t.w.judge.checkWarrant(t, receipt)
+		w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
+		w.judge.roundEnded(t, receipt)
+		w.imprint(receipt)
+		w.judge.checkWarrant(t, receipt)
 		written = append(written, proto.CloneOf(receipt))
-		t.w.reduce(nil, written[len(written)-1])
+		w.reduce(nil, written[len(written)-1])
 	}
-	t.w.ledger.write(t, t.w.dice, func() { t.w.ledger.commit(written) }, func() {
+	var entry *pb.Entry
+	var needed uint64
+	if write != nil {
+		entry, needed = proto.CloneOf(write.Entry), write.Needed
+		w.imprint(entry)
+	}
+	w.ledger.write(t, w.dice, func() { w.ledger.commit(entry, needed, written) }, func() {
 		for _, r := range receipts {
 			if t.knownStep[r.Stage] = r.Step; r.Rollback() != nil {
 				t.knownRollbacks++
 			}
 		}
-		t.conductor.Stored(t.clock(), receipts...)
+		if write != nil {
+			t.conductor.Entered(t.clock(), write)
+		} else {
+			t.conductor.Stored(t.clock(), receipts...)
+		}
 		t.drain()
 		t.conductor.Resume(t.clock())
 		t.drain()
 	})
+	if receipts != nil {
+		w.strikeAt(writingReceipt)
+	} else if len(entry.Records[0].Fences) > 0 {
+		w.strikeAt(writingRepair)
+	}
 }
 
 // plan keeps the plan up with the swarm. The conductor goes on during the search and during the write.
@@ -217,9 +227,6 @@ func (t *term) plan() {
 		w.judge.violate(progress, "the peers cannot be placed: %v", err)
 	}
 	t.soon(w.upTo(surveyEvery), func() {
-		if w.story == Overlap {
-			survey.LeadsS = w.leadsByChance()
-		}
 		plan := t.conductor.Propose(survey)
 		if plan == nil {
 			t.soon(surveyEvery, t.plan)

@@ -27,6 +27,8 @@ type habits struct {
 	absurdUntil       time.Duration
 	absurdity         absurdity
 	sluggishUntil     time.Duration // its microbatches take ten times as long
+	refusesUntil      time.Duration // their numbers are not finite
+	losesUntil        time.Duration // it has no memory for them
 	slipsUntil        time.Duration // it gets one step of its optimizer wrong
 	faultyUntil       time.Duration // it gets every one wrong
 	slips             int           // so far
@@ -186,7 +188,8 @@ func (t *trainer) advance() bool {
 			return isVoid
 		}
 	}
-	if c.request == nil && c.averaging && !c.handedIn {
+	hasContributed := isPiped && !c.idle && !t.peer.script().handsInOnce
+	if c.request == nil && c.averaging && !c.handedIn && !hasContributed {
 		c.vector = t.gradientFor(c)
 		c.request = t.open(t.handIn(c, c.vector))
 	} else if c.request == nil {
@@ -283,6 +286,9 @@ func (t *trainer) gradientFor(c *call) gradient {
 // handIn is the request to average a gradient. One without a state names its stage, unless its tasks do.
 func (t *trainer) handIn(c *call, g gradient) core.Request {
 	r := core.Request{Op: api.OpAverage, Step: c.step, Trainer: t.word(c.model), Weight: g.weight}
+	if c.serial != 0 {
+		r.Op, r.Serial = api.OpContribute, c.serial
+	}
 	switch w := t.peer.w; {
 	case c.model.at != nil:
 		if t.peer.claimed = c.model; w.rogue != nil {
@@ -330,7 +336,7 @@ func (t *trainer) offer(c *call, r *request, inspector member.Inspector, g gradi
 			p.soon(w.upTo(200*time.Millisecond), func() { g.data[w.IntN(len(g.data))] ^= 1 })
 		}
 		if w.now < p.habits.twiceUntil && w.chance(0.7) {
-			p.soon(w.upTo(500*time.Millisecond), func() { t.handInAgain(c, life) })
+			p.soon(w.upTo(500*time.Millisecond), func() { t.handInAgain(c, life, r.Serial) })
 		}
 	})
 }
@@ -341,6 +347,9 @@ func (t *trainer) noteHandIn(c *call, named allreduce.Contribution, g gradient, 
 	if t.doubted != 0 && t.doubted == t.model.number && c.model.at != nil {
 		w.judge.violate(nobodyWins, "%s hands in for step %d on a state that is in doubt", p.name, c.step)
 	}
+	if w.isPipelined() {
+		g = c.fold(g)
+	}
 	w.judge.handedIn(p, c.step, named, g.data)
 	w.judge.offered(p, c.step, named, g.absurdity, countsFrom)
 	w.judge.madeBy(p, c, named)
@@ -348,12 +357,16 @@ func (t *trainer) noteHandIn(c *call, named allreduce.Contribution, g gradient, 
 }
 
 // handInAgain offers another gradient for a call's step, and waits for no reply.
-func (t *trainer) handInAgain(c *call, life int) {
+func (t *trainer) handInAgain(c *call, life int, serial uint64) {
 	if t.life != life {
 		return
 	}
 	g := t.gradientFor(c)
-	r := t.open(t.handIn(c, g))
+	asked := t.handIn(c, g)
+	if serial != 0 {
+		asked.Op, asked.Serial = api.OpContribute, serial
+	}
+	r := t.open(asked)
 	if action, isWanted := r.Advance(t.peer.clock()).(core.Inspect); isWanted {
 		t.offer(c, r, action.Inspector, g)
 	} else {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ const (
 	Ring Story = "ring"
 	// Idling is a training story whose every plan idles half of the peers, chosen by chance.
 	Idling Story = "idling"
-	// Overlap is a training story in which half of the peers, chosen by chance, hand in while the others compute.
+	// Overlap is a training story with long steps and six peers or more, so that some upload while the others compute.
 	// In every fourth seed its pipeline is a ring.
 	Overlap Story = "overlap"
 	// Guests has several stages, and so few peers that can be dialled that some stage must borrow its owners.
@@ -66,7 +65,7 @@ type TrainingTally struct {
 	SetAside int
 	// Doubted counts the sound files that were let go for a failed read.
 	Doubted int
-	// Early counts the trainers that were done before their stages.
+	// Early counts the hand-ins that were made while their stages still computed.
 	Early int
 	// Rests counts the steps that peers sat out as idled, and Woken those in which they worked after all.
 	Rests, Woken int
@@ -158,18 +157,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs || w.story == Hitches || w.story == Rogues
-}
-
-// leadsByChance stands in for placement, which gives none where vectors are this small.
-func (w *world) leadsByChance() map[uint64]float64 {
-	leadsS := map[uint64]float64{}
-	for _, id := range slices.Sorted(maps.Keys(w.byID)) {
-		if w.chance(0.5) {
-			leadsS[id] = pick(w.dice, 0.1, 1, 10)
-		}
-	}
-	return leadsS
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs || w.story == Hitches || w.story == Rogues || w.story == Churn
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }

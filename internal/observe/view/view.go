@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step/message"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
@@ -39,7 +40,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		receipt.Members = append(receipt.Members, trainer.Member{
 			ID: identity.FormatID(m.Id), Name: m.Name, Group: int(m.Group), HandIn: identity.FormatID(m.HandIn),
 			Weight: m.Weight, ClaimedWeight: m.ClaimedWeight, Size: m.Size, Agreement: m.Agreement, Unconfirmed: m.Unconfirmed, OnDisk: m.OnDisk,
-			Coding: rangesOf(m.Coding), Bits: allreduce.ReadCoding(m.Coding).MeanBits(),
+			Coding: rangesOf(m.Coding), Bits: allreduce.ReadCoding(m.Coding).MeanBits(), Contributions: contributionsOf(m),
 		})
 	}
 	for _, b := range r.Rollbacks {
@@ -69,6 +70,13 @@ func Fault(fault pb.Fault) string {
 // Reason is the word for why a peer was dropped.
 func Reason(reason pb.Drop_Reason) string {
 	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
+}
+
+func contributionsOf(m *pb.Receipt_Member) (contributions []trainer.Contribution) {
+	for _, c := range m.Contributions {
+		contributions = append(contributions, trainer.Contribution{Serial: c.Serial, Weight: c.Weight, Microbatches: message.CountCells(c.Cells)})
+	}
+	return contributions
 }
 
 func rangesOf(stored []*pb.Range) (ranges []trainer.Range) {
