@@ -282,8 +282,7 @@ func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 			followed = s // a guest is bound by the plan of the stage that it serves
 		}
 	}
-	isAhead := f.Kind.IsPipeline() && j.w.settings.Pipeline.GetOverlap() && f.Step == followed.Step+1 && f.Plan > followed.Plan
-	if (f.Kind <= wire.Result || (f.Kind.IsPipeline() && f.From == p.id)) && f.Plan != followed.Plan && !isAhead {
+	if f.Kind <= wire.Result && f.Plan != followed.Plan { // a parcel's plan is checked as its task is made, and in its very bytes
 		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, followed.Plan)
 	}
 	if j.w.climate != elections || f.Kind != wire.Part {
