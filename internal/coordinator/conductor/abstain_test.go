@@ -23,17 +23,6 @@ func TestAMinorityCommitsNothingWhateverTheOthersWereDroppedFor(t *testing.T) {
 	}
 }
 
-// With overlap, that is all that restarted trainers can hand in for the step that was begun ahead.
-func TestAPipelinesStepWithoutWeightSaysThatItsMicrobatchesWereLost(t *testing.T) {
-	s := newPipelineScript(t, 2)
-	for _, p := range s.peers {
-		p.weightless = true
-	}
-	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "trainers died, restarted") {
-		t.Errorf("the outcome is %v", s.outcome)
-	}
-}
-
 func TestASecondInputCountsBesideFoundersWithoutWeight(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
 	s.peers[0].refused, s.peers[1].weightless, s.peers[2].weightless = "value 7 is NaN", true, true

@@ -36,8 +36,8 @@ func (s *script) keptBy(keepers ...int) func(int) *pb.Progress {
 	}
 }
 
-// waitInBarrier plays until the stage has a verdict, which then waits for longer than a round may take.
-func (s *script) waitInBarrier(progress func(int) *pb.Progress) {
+// awaitOtherStage plays until the stage has a verdict, which then waits for longer than a round may take.
+func (s *script) awaitOtherStage(progress func(int) *pb.Progress) {
 	s.play(time.Second, waiting)
 	s.play(scriptedDeadline, progress)
 	s.checkAllCount()
@@ -49,7 +49,7 @@ func (s *script) waitInBarrier(progress func(int) *pb.Progress) {
 
 func TestAVerdictThatWaitsIsMadeAgainWhenItsKeepersAreGone(t *testing.T) {
 	s := newPipelineScript(t, 6)
-	s.waitInBarrier(s.keptBy(0, 1, 2))
+	s.awaitOtherStage(s.keptBy(0, 1, 2))
 	s.peers[0].dead = true
 	s.play(commit.SilentAfter+time.Second, s.keptBy(1, 2))
 	s.play(time.Second, s.keptBy(1, 2, 3))
@@ -60,7 +60,7 @@ func TestAVerdictThatWaitsIsMadeAgainWhenItsKeepersAreGone(t *testing.T) {
 
 func TestAVerdictThatWaitsIsMadeAgainWithoutARevokedMember(t *testing.T) {
 	s := newPipelineScript(t, 5)
-	s.waitInBarrier(s.keptBy(0, 1, 2))
+	s.awaitOtherStage(s.keptBy(0, 1, 2))
 	s.Revoke(5)
 	if s.play(5*time.Second, s.holding); len(s.outcome.GetMembers()) != 4 || s.hasMember(4) {
 		t.Errorf("the outcome is %v", s.outcome)
@@ -139,38 +139,6 @@ func TestTheHandInOfAPeerThatIsLeftOutIsAnsweredByTheHardEnd(t *testing.T) {
 	}
 }
 
-func TestAStageInWhichNobodyHandsInEndsOnceItsMicrobatchesAreOver(t *testing.T) {
-	s := newPipelineScript(t, 2)
-	for _, p := range s.peers {
-		p.idle = true
-	}
-	if s.play(2*scriptedHardEnd, waiting); s.outcome != nil {
-		t.Fatalf("no trainer has begun, and the outcome is %v", s.outcome)
-	}
-	s.peers[0].shift = &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
-	if s.play(scriptedHardEnd, waiting); s.outcome.GetAborted() == "" {
-		t.Errorf("the outcome is %v", s.outcome)
-	}
-}
-
-func TestTrainersThatAreSlowToHandInAfterTheirMicrobatchesHaveTheWholeDeadline(t *testing.T) {
-	for _, missedOne := range []bool{false, true} {
-		s := newPipelineScript(t, 2)
-		for i, p := range s.peers {
-			p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
-			s.seats[i].absent = missedOne
-		}
-		s.play(scriptedDeadline*3/4, waiting)
-		for _, p := range s.peers {
-			p.idle, p.handedInAt = false, s.now
-		}
-		s.play(scriptedDeadline/2, trickling(1, scriptedChunks))
-		if s.play(time.Second, s.holding); len(s.outcome.GetMembers()) != 2 || s.took > scriptedDeadline {
-			t.Errorf("they missed the step before: %v, and the outcome is %v", missedOne, s.outcome)
-		}
-	}
-}
-
 func TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost(t *testing.T) {
 	testkit.KnownBug(t, "sound-peers-are-dropped", "the sound member is dropped: its upload did not finish")
 	const sound = 3
@@ -246,22 +214,6 @@ func TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain(t *testing.
 	s.Revoke(owner.id)
 	if s.play(time.Second, waiting); s.owns(owner) || s.round.Attempt() == attempt || owner.drop.Reason != pb.Drop_REASON_REVOKED {
 		t.Errorf("attempt %d has the owners %v, and the drop %v", s.round.Attempt(), s.owners(), owner.drop)
-	}
-}
-
-func TestALeadersPauseDoesNotUseUpTheWaitForAFirstHandIn(t *testing.T) {
-	s := newPipelineScript(t, 2)
-	for _, p := range s.peers {
-		p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
-	}
-	s.play(scriptedDeadline/4, waiting)
-	s.now = s.now.Add(2 * scriptedDeadline)
-	s.play(scriptedDeadline/4, waiting)
-	for _, p := range s.peers {
-		p.idle, p.handedInAt = false, s.now
-	}
-	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 {
-		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
 

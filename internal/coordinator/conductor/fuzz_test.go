@@ -14,7 +14,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -30,7 +29,7 @@ type puppet struct {
 	quarrelsome bool
 	ownsNothing bool
 	leaving     bool
-	excused     bool
+	hand        conductor.Hand
 }
 
 // A role is a puppet's part in one stage.
@@ -47,26 +46,6 @@ func (r *role) follow(schedule *pb.Schedule, pace *pb.Pace) {
 	r.schedule, r.pace = cmp.Or(schedule, r.schedule), cmp.Or(pace, r.pace)
 }
 
-func (p *puppet) contribution() allreduce.Contribution {
-	if p.show.config.Settings.Pipeline != nil && !p.sum().HasWeight {
-		return allreduce.Contribution{HandIn: allreduce.NoData}
-	}
-	return allreduce.Contribution{HandIn: 10 + p.id, Weight: 1}
-}
-
-// sum has all the microbatches for one puppet of each round: the first that is seen to be fit for them.
-func (p *puppet) sum() *pb.Sum {
-	s := p.schedule
-	round := [3]uint64{s.GetPlan(), s.GetStep(), uint64(s.GetStage())}
-	if p.show.workers[round] == 0 && !p.excused && p.id > 1 && p.beats > 1 {
-		p.show.workers[round] = p.id
-	}
-	if p.show.workers[round] != p.id {
-		return &pb.Sum{}
-	}
-	return &pb.Sum{Backward: make([]uint32, p.show.config.Settings.Pipeline.GetMicrobatches()), HasWeight: true}
-}
-
 // account is the part of a report that is about one stage.
 func (p *puppet) account(role *role) *pb.Report {
 	const holdAt = 6
@@ -79,7 +58,7 @@ func (p *puppet) account(role *role) *pb.Report {
 		})
 	}
 	if role.beats++; role.beats >= holdAt+int(p.id) && s != nil { // one after another, so that some stand in
-		r.Progress = &pb.Progress{Tag: puppetsTag(p.show, whole), Digest: make([]byte, len(vector.Digest{})), OnDisk: true, Conflict: p.quarrelsome}
+		r.Progress = &pb.Progress{Tag: p.show.conductor.TagOf(whole), Digest: make([]byte, len(vector.Digest{})), OnDisk: true, Conflict: p.quarrelsome}
 		if s.Bounds.GetNorm() > 0 {
 			r.Progress.Norms = &pb.Norms{PartSquares: slices.Repeat([]float64{0.1}, len(whole.Seats)), ResultSquares: 1}
 		}
@@ -94,11 +73,6 @@ func (p *puppet) report() *pb.Report {
 	r.Leaving = p.leaving
 	r.Life, r.Number, r.Address, r.HasTrainer, r.LandmarksUs = p.life, p.number, "puppet", true, map[string]uint32{"coordinator": 9000}
 	r.Traffic = &pb.Traffic{IntervalUs: 250_000, DeliveredBytes: 250_000, ReceivedBytes: 250_000}
-	r.Shift = &pb.Shift{
-		Plan: s.GetPlan(), Step: s.GetStep(), Asked: true, ComputeS: 0.1,
-		Load: &pb.Load{Open: true, Rate: 10, ServiceS: 0.1, Down: 1e6},
-	}
-	r.Shift.Sum = p.sum()
 	if p.id > 1 { // the first has no state
 		r.Standing = standingAt(s.GetStage(), max(1, s.GetStep())-1)
 	}
@@ -113,7 +87,10 @@ func (p *puppet) report() *pb.Report {
 		})
 	}
 	if p.beats >= handInAt {
-		r.HandIn = &pb.HandIn{Id: p.contribution().HandIn, Weight: p.contribution().Weight, Norm: 1, Sketch: p.show.sketch}
+		r.HandIn = &pb.HandIn{Id: 10 + p.id, Weight: 1, Norm: 1, Sketch: p.show.sketch}
+	}
+	if p.show.config.Settings.Pipeline != nil {
+		p.hand.Fill(r)
 	}
 	for _, duty := range p.duties {
 		r.Duties = append(r.Duties, p.account(duty))
@@ -129,20 +106,6 @@ func standingAt(stage uint32, step uint64) *pb.Standing {
 	}
 }
 
-func puppetsTag(show *puppetShow, s *pb.Schedule) uint64 {
-	tag, schedule := allreduce.NewTag(s.Plan, s.Step, s.Attempt), testkit.Must(allreduce.Read(s, vector.ChunkValues))
-	for _, members := range schedule.Members {
-		group := allreduce.NewTag(s.Plan, s.Step, s.Attempt)
-		for _, seat := range members {
-			group.Member(s.Seats[seat].Id, (&puppet{show: show, id: s.Seats[seat].Id, role: role{schedule: s}}).contribution())
-		}
-		if len(members) > 0 {
-			tag.Group(group.Sum())
-		}
-	}
-	return allreduce.CodedTag(tag.Sum(), schedule.CodingsTag())
-}
-
 const puppetArchive = 99
 
 // A puppetShow is a conductor with a stage or two of puppets. Its config stands for the ledger.
@@ -152,11 +115,9 @@ type puppetShow struct {
 	now        time.Time
 	config     conductor.Config
 	conductor  *conductor.Conductor
-	barrier    *barrier.Barrier
 	wholes     map[[2]uint64]*pb.Schedule // by epoch and serial
 	puppets    []*puppet
-	workers    map[[3]uint64]uint64 // see sum
-	sketch     *pb.Sketch           // that all trainers give
+	sketch     *pb.Sketch // that all trainers give
 	hasArchive bool
 	deposits   []*pb.Snapshot // that it was last offered
 	record     *observe.Record
@@ -175,14 +136,14 @@ func newPuppetShow(t *testing.T, dice *garble.Dice) *puppetShow {
 	for id := range uint64(2 + 2*run.Stages) {
 		s.puppets = append(s.puppets, &puppet{show: s, id: id + 1, life: 1, ownsNothing: hasOneOwner && id != 1})
 	}
-	s.record, s.workers = observe.New(run), map[[3]uint64]uint64{}
+	s.record = observe.New(run)
 	s.takeOver()
 	return s
 }
 
 func (s *puppetShow) takeOver() {
 	s.config.Epoch++
-	s.conductor, s.barrier = conductor.New(s.now, s.config), barrier.New(s.config.Settings, s.config.LastReceipts)
+	s.conductor = conductor.New(s.now, s.config)
 	for _, p := range s.puppets {
 		p.introduce = true
 	}
@@ -253,28 +214,24 @@ func (s *puppetShow) beat() {
 		s.config.Record = conductor.Merge(s.config.Record, out.Record)
 		s.conductor.Recorded(s.now, out.Record)
 	}
-	for _, stage := range out.Withdrawn {
-		s.barrier.Withdraw(stage)
-	}
 	for _, verdict := range out.Receipts {
 		if last := s.config.LastReceipts[verdict.Stage].GetStep(); verdict.Step != last+1 {
 			s.Fatalf("decided step %d after step %d", verdict.Step, last)
 		}
-		receipts := s.barrier.Pass(verdict)
-		for _, receipt := range receipts {
-			s.config.LastReceipts[receipt.Stage] = receipt
-		}
-		if receipts != nil {
-			s.conductor.Stored(s.now, receipts...)
-			s.conductor.Resume(s.now)
-		}
+		s.config.LastReceipts[verdict.Stage] = verdict
+		s.conductor.Stored(s.now, verdict)
+		s.conductor.Resume(s.now)
+	}
+	if out.Entry != nil {
+		s.conductor.Keep(&s.config, out.Entry)
 	}
 }
 
 func (s *puppetShow) obey(dispatch conductor.Dispatch) {
 	p, order := s.puppets[dispatch.To-1], dispatch.Order
 	s.check(order.Schedule, order.Pace)
-	p.introduce, p.excused = order.Introduce, order.Course.GetExcused()
+	p.introduce = order.Introduce
+	p.hand.Obey(order)
 	p.follow(order.Schedule, order.Pace)
 	var duties []*role
 	for _, duty := range order.Duties {

@@ -1,41 +1,35 @@
 package conductor
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 func TestOnlyARingHasWitnessesBeyondItsEnds(t *testing.T) {
-	for ring, want := range map[bool][]uint64{false: {3}, true: {3, 4}} {
-		s := newSplitScript(t)
+	for ring, want := range map[bool]int{false: 1, true: 2} {
+		s := newPipelineScript(t, 2)
 		s.settings.Pipeline.Ring = ring
-		s.peers[2].shift.Sightings, s.peers[3].shift.Sightings = []*pb.Sighting{{Id: 1}, {Id: 1}}, []*pb.Sighting{{Id: 1, Backward: true}}
-		s.peers[0].shift.Sightings, s.peers[1].shift.Load.Taken = []*pb.Sighting{{Id: 1}}, 0
-		s.play(time.Second, waiting)
-		peers := s.guarded()
-		var witnesses []uint64
-		for _, sighting := range peers[0].Sightings {
-			witnesses = append(witnesses, sighting.Witness)
-		}
-		if !slices.Equal(witnesses, want) || peers[0].IsIdle || !peers[1].IsIdle {
-			t.Errorf("with ring %v the witnesses are %v, in %v", ring, witnesses, peers)
+		s.partner.hand.Sightings = []*pb.Sighting{{Id: 1}, {Id: 1}, {Id: 1, Backward: true}}
+		s.peers[0].hand.Sightings, s.peers[1].hand.IsIdle = []*pb.Sighting{{Id: 1}}, true
+		s.play(2*time.Second, waiting)
+		if peers := s.guarded(); len(peers[0].Sightings) != want || peers[0].IsIdle || !peers[1].IsIdle || peers[0].Microbatches != 60 {
+			t.Errorf("with ring %v the guard is shown %v", ring, peers)
 		}
 	}
 }
 
-func TestAComplaintSendsMicrobatchesAnotherWay(t *testing.T) {
-	s := newSplitScript(t)
-	complaint := func(sender, witness uint64) *pb.Guard_Usual {
-		return &pb.Guard_Usual{Complaints: []*pb.Guard_Complaint{{Sender: sender, Witness: witness}}}
-	}
-	s.stages[0].last, s.stages[1].last = &pb.Receipt{Guard: &pb.Guard{Forward: complaint(1, 3)}}, &pb.Receipt{Guard: &pb.Guard{Backward: complaint(5, 2)}}
-	for id, want := range map[uint64]uint64{1: 3, 2: 5} {
-		if course, _ := s.coursesOf(s.volunteers[id]); !slices.Equal(course.Shunned, []uint64{want}) {
-			t.Errorf("%d shuns %v, where the guard says %v", id, course.Shunned, guard.Shunned(id, s.last.Guard))
+func TestAComplaintGivesWorkersOtherNeighbours(t *testing.T) {
+	for _, complaints := range [][]*pb.Guard_Complaint{nil, {{Sender: 1, Witness: partnerID}}} {
+		s, firsts := newSwiftScript(t, 4), map[uint32]bool{}
+		for range 6 {
+			s.finishStep()
+			s.last.Guard = &pb.Guard{Forward: &pb.Guard_Usual{Complaints: complaints}}
+			firsts[s.outcome.Members[0].Contributions[0].Cells[0]] = true
+		}
+		if (len(firsts) > 1) != (complaints != nil) {
+			t.Errorf("with the complaints %v, a worker's microbatches begin at %v", complaints, firsts)
 		}
 	}
 }

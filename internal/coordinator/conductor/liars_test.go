@@ -210,17 +210,7 @@ func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
 		s := newPipelineScript(t, 3)
 		s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
 		s.seats[2].conduct.Left = probation.Steps
-		for i, p := range s.peers {
-			p.idle, p.shift = true, &pb.Shift{Idle: !excused && i < 2} // then nobody else could do them
-		}
-		next := &scriptedPeer{address: "open:7400", hello: &pb.Hello{}}
-		s.play(2*time.Second, func(seat int) *pb.Progress {
-			s.Hear(s.now, Arrival{ID: 1000, Report: next.report(s.now, nil)})
-			return waiting(seat)
-		})
-		for _, p := range s.peers {
-			p.idle, p.shift = false, nil
-		}
+		s.peers[0].hand.IsIdle, s.peers[1].hand.IsIdle = !excused, !excused // then nobody else could do them
 		if s.play(scriptedDeadline, s.holding); s.outcome == nil || (s.outcome.Aborted == "") != excused || !wasRefused(s.outcome, 3) {
 			t.Errorf("if being excused is %v, the outcome is %v", excused, s.outcome)
 		}
@@ -234,7 +224,7 @@ func TestANewLeaderKeepsAKeyOnProbation(t *testing.T) { sitOutProbation(t, true)
 
 func sitOutProbation(t *testing.T, leadersChange bool) {
 	const steps, liar = 30, 2
-	s, spoilt := newPipelineScript(t, 3), 0
+	s, spoilt := newSwiftScript(t, 3), 0
 	for range steps {
 		for _, p := range s.peers {
 			p.sketch, p.handedInAt = sketchOf(1), time.Time{}
@@ -242,14 +232,12 @@ func sitOutProbation(t *testing.T, leadersChange bool) {
 		if s.seats[liar].conduct.Left == 0 {
 			s.peers[liar].sketch = sketchOf(2)
 		}
-		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "" && !wasRefused(s.outcome, liar+1)) {
+		if s.finishStep(); s.outcome.Aborted != "" && !wasRefused(s.outcome, liar+1) {
 			t.Fatalf("the outcome is %v", s.outcome)
 		}
 		if s.outcome.Aborted != "" {
 			spoilt++
 		}
-		s.config.LastReceipts = []*pb.Receipt{s.outcome, {Stage: 1, Step: s.step, Plan: 1, Aborted: s.outcome.Aborted}}
-		s.Stored(s.now, s.config.LastReceipts...)
 		if s.outcome = nil; leadersChange {
 			s.takeOver()
 		}

@@ -88,6 +88,9 @@ func (o *outage) wait() (rollbacks []string) {
 		for _, record := range out.Checkpoints {
 			o.Named(o.now, record)
 		}
+		if out.Entry != nil {
+			out.Receipts = out.Entry.Receipts
+		}
 		o.stored, o.named = append(o.stored, out.Receipts...), append(o.named, out.Checkpoints...)
 	}
 	for _, receipt := range o.stored {

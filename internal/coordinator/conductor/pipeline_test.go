@@ -23,23 +23,22 @@ type troupe struct {
 	reports  uint64
 	asking   bool
 	standing *pb.Standing
-	serials  map[uint64]uint64 // of the schedules that they follow
 	verdicts []*pb.Receipt
 	natted   map[uint64]bool
 	trained  bool
 	offers   map[uint64]*pb.HandIn
-	deaf     uint64          // it still follows the conductor before
 	hung     map[uint64]bool // their trainers do not ask
-	// computeS has the peers that report, and courses the latest that each was sent.
-	computeS map[uint64]float32
-	courses  map[uint64]*pb.Course
+	// computeS has the peers that report, and schedules the latest that each was sent.
+	computeS  map[uint64]float32
+	schedules map[uint64]*pb.Schedule
+	hands     map[uint64]*conductor.Hand
 	// standings overrule standing, and toldOfEnd says that some peer was told that the run is over.
 	standings map[uint64]*pb.Standing
 	toldOfEnd bool
 }
 
 func newTroupe(t *testing.T, computeS map[uint64]float32) *troupe {
-	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, courses: map[uint64]*pb.Course{}, hung: map[uint64]bool{}, serials: map[uint64]uint64{}, config: conductor.Config{
+	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, schedules: map[uint64]*pb.Schedule{}, hung: map[uint64]bool{}, hands: map[uint64]*conductor.Hand{}, config: conductor.Config{
 		ChunkValues: vector.ChunkValues, Log: slog.New(slog.DiscardHandler),
 		Settings: &pb.Settings{Values: 1000, Stages: 2, GroupMin: 1, GroupMax: 64, DeadlineMs: 60_000, Pipeline: &pb.Pipeline{Microbatches: 1000}},
 	}}
@@ -59,24 +58,26 @@ func (r *troupe) pass(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(conductor.TickEvery) {
 		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
 			r.reports++
-			epoch := r.config.Epoch
-			if id == r.deaf {
-				epoch--
+			schedule, hand := r.schedules[id], cmp.Or(r.hands[id], &conductor.Hand{})
+			report := &pb.Report{
+				Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: cmp.Or(r.standings[id], r.standing),
+				Epoch: schedule.GetEpoch(), Serial: schedule.GetSerial(), Stage: schedule.GetStage(), Step: schedule.GetStep(),
 			}
-			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: cmp.Or(r.standings[id], r.standing), Epoch: epoch, Serial: r.serials[id], Step: r.courses[id].GetStep(), HandIn: r.offers[id], Shift: &pb.Shift{
-				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking && !r.hung[id], ComputeS: r.computeS[id],
-				Load: &pb.Load{Open: r.asking && !r.hung[id], Rate: 1, ServiceS: 1, Down: 1},
-			}}})
+			r.hands[id], hand.IsAbsent, hand.ComputeS = hand, !r.asking || r.hung[id], r.computeS[id]
+			hand.Fill(report)
+			report.HandIn = r.offers[id]
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: report})
 		}
 		r.Tick(r.now)
 		out := r.Drain()
-		r.verdicts = append(r.verdicts, out.Receipts...)
 		for _, dispatch := range out.Orders {
-			r.serials[dispatch.To] = max(r.serials[dispatch.To], dispatch.Order.Schedule.GetSerial())
+			r.schedules[dispatch.To] = cmp.Or(dispatch.Order.Schedule, r.schedules[dispatch.To])
 			r.toldOfEnd = r.toldOfEnd || dispatch.Order.Rest.GetRunIsOver()
-			if dispatch.Order.Course != nil {
-				r.courses[dispatch.To] = dispatch.Order.Course
-			}
+			r.hands[dispatch.To].Obey(dispatch.Order)
+		}
+		if out.Entry != nil {
+			r.verdicts = append(r.verdicts, out.Entry.Receipts...)
+			r.Keep(&r.config, out.Entry)
 		}
 	}
 }
@@ -108,14 +109,14 @@ func (r *troupe) join() *pb.Plan {
 	return r.propose()
 }
 
-// dealt returns the first microbatch that anybody has been dealt, and under which plan, or zeros.
-func (r *troupe) dealt() (plan, microbatch uint64) {
-	for _, course := range r.courses {
-		if len(course.Deals) > 0 && (plan == 0 || course.Deals[0].From < microbatch) {
-			plan, microbatch = course.Plan, course.Deals[0].From
+// dealt returns the plan under which anybody has been dealt microbatches, or 0.
+func (r *troupe) dealt() (plan uint64) {
+	for _, hand := range r.hands {
+		if hand.Owes() > 0 {
+			plan = hand.Order.Steps[0].Key.Plan
 		}
 	}
-	return plan, microbatch
+	return plan
 }
 
 func evenTroupe(t *testing.T) *troupe {
@@ -125,7 +126,7 @@ func evenTroupe(t *testing.T) *troupe {
 func TestThePlanFollowsTimedSpeeds(t *testing.T) {
 	r := newTroupe(t, map[uint64]float32{1: 1, 2: 1, 3: 1, 4: 1, 5: 1, 6: 0.4, 7: 0.4})
 	for id := range uint64(5) {
-		if stage := r.courses[id+1].Stage; stage == r.courses[6].Stage || stage == r.courses[7].Stage {
+		if stage := r.schedules[id+1].Stage; stage == r.schedules[6].Stage || stage == r.schedules[7].Stage {
 			t.Errorf("peer %d shares a stage with one of the two that are as fast as all the others together", id+1)
 		}
 	}
@@ -139,12 +140,14 @@ func TestNoPlanTakesOverMicrobatchesThatHaveBegun(t *testing.T) {
 	}
 }
 
-func TestNorThoseThatAnEarlierConductorMayHaveDealt(t *testing.T) {
+func TestNorThoseThatAnEarlierConductorHasDealt(t *testing.T) {
 	r := evenTroupe(t)
-	delete(r.computeS, 1)
+	r.asking = true
+	r.pass(time.Second)
+	r.asking = false
 	r.takeOver()
 	if plan := r.join(); plan.FirstStep != 2 {
-		t.Errorf("the plan begins at step %d, though one peer has not said what it did in step 1", plan.FirstStep)
+		t.Errorf("the plan begins at step %d", plan.FirstStep)
 	}
 }
 
@@ -157,13 +160,13 @@ func TestAPausedStepDealsNothingAndResumesUnderTheNextConductor(t *testing.T) {
 	r.takeOver()
 	r.store(r.join()) // a plan that is made for another reason keeps the pause
 	r.pass(2 * time.Second)
-	if plan, _ := r.dealt(); plan != 0 {
+	if plan := r.dealt(); plan != 0 {
 		t.Fatalf("microbatches were dealt under plan %d", plan)
 	}
 	r.Control(&pb.Controls{Version: 2})
 	r.store(r.propose())
 	r.pass(2 * time.Second)
-	if plan, _ := r.dealt(); plan != 4 {
+	if plan := r.dealt(); plan != 4 {
 		t.Errorf("microbatches were dealt under plan %d of %v", plan, r.config.Plans)
 	}
 }
@@ -174,7 +177,7 @@ func TestAConductorLostBetweenProposalAndActivation(t *testing.T) {
 		proposal := r.join()
 		r.asking = true
 		r.pass(time.Second)
-		if plan, _ := r.dealt(); plan != 0 || proposal.FirstStep != 1 {
+		if plan := r.dealt(); plan != 0 || proposal.FirstStep != 1 {
 			t.Fatalf("microbatches were dealt under plan %d, with a plan for step %d on its way", plan, proposal.FirstStep)
 		}
 		if stored {
@@ -182,25 +185,9 @@ func TestAConductorLostBetweenProposalAndActivation(t *testing.T) {
 		}
 		r.takeOver()
 		r.pass(2 * time.Second)
-		if plan, first := r.dealt(); plan != uint64(len(r.config.Plans)) || first != 0 {
-			t.Errorf("with %d plans stored, the new conductor deals from %d under plan %d", len(r.config.Plans), first, plan)
+		if plan := r.dealt(); plan != uint64(len(r.config.Plans)) {
+			t.Errorf("with %d plans stored, the new conductor deals under plan %d", len(r.config.Plans), plan)
 		}
-	}
-}
-
-func TestANewConductorDealsNothingWhileAPeerMayStillTakeTheLastOnesDeals(t *testing.T) {
-	r := evenTroupe(t)
-	r.deaf = r.config.Plans[0].Stages[0].Groups[0].Peers[0]
-	r.takeOver()
-	r.asking = true
-	r.pass(2 * time.Second)
-	if plan, first := r.dealt(); plan != 0 {
-		t.Fatalf("it deals from %d", first)
-	}
-	r.deaf = 0
-	r.pass(time.Second)
-	if plan, _ := r.dealt(); plan == 0 {
-		t.Error("it deals nothing, though all have answered")
 	}
 }
 
@@ -214,15 +201,15 @@ func TestAnIdledPeerIsToldAndWorksOnlyIfItsStageIsShort(t *testing.T) {
 	r.store(plan)
 	r.asking = true
 	r.pass(2 * time.Second)
-	if course := r.courses[idled]; !course.Idled || len(course.Deals)+len(course.After) > 0 || r.courses[first[1]].Idled {
-		t.Errorf("the idled peer's course is %v, and another's %v", course, r.courses[first[1]])
+	if hand := r.hands[idled]; !hand.Order.Idled || hand.Owes() > 0 || r.hands[first[1]].Order.Idled {
+		t.Errorf("the idled peer's order is %v, and another's %v", hand.Order, r.hands[first[1]].Order)
 	}
 	for _, id := range first[3:] {
 		delete(r.computeS, id)
 	}
 	r.pass(5 * time.Second)
-	if course := r.courses[idled]; course.Idled || len(course.Deals) == 0 {
-		t.Errorf("the third peer of its stage has the course %v", course)
+	if hand := r.hands[idled]; hand.Order.Idled {
+		t.Errorf("the third peer of its stage has the order %v", hand.Order)
 	}
 }
 
@@ -238,15 +225,15 @@ func TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang(t *testing.T) {
 	}
 	r.asking = true
 	r.pass(35 * time.Second)
-	if course := r.courses[first[0]]; course.Idled || len(course.Deals) == 0 {
-		t.Errorf("the last trainer of its stage has the course %v", course)
+	if hand := r.hands[first[0]]; hand.Order.Idled || hand.Owes() == 0 {
+		t.Errorf("the last trainer of its stage has the order %v", hand.Order)
 	}
 }
 
 func TestAStageWhoseTrainersHangIsGivenAnother(t *testing.T) {
 	r := evenTroupe(t)
-	for id, course := range r.courses {
-		r.hung[id] = course.Stage == 1
+	for id, schedule := range r.schedules {
+		r.hung[id] = schedule.GetStage() == 1
 	}
 	r.asking = true
 	r.pass(65 * time.Second)
@@ -256,32 +243,38 @@ func TestAStageWhoseTrainersHangIsGivenAnother(t *testing.T) {
 	}
 }
 
-func TestAStepEndsThoughTheTrainersOfAStageHungBeforeTheyHadAState(t *testing.T) {
+func TestAStepWaitsUnopenedForAStageWhoseTrainersHangAndThePlanThatHelpsHoldsForIt(t *testing.T) {
 	r := evenTroupe(t)
-	for id, course := range r.courses {
-		r.hung[id] = course.Stage == 1
+	for id, schedule := range r.schedules {
+		r.hung[id] = schedule.GetStage() == 1
 	}
-	r.asking, r.standing = true, &pb.Standing{}
-	if r.pass(3 * time.Minute); !slices.ContainsFunc(r.verdicts, func(v *pb.Receipt) bool { return v.Stage == 1 }) {
-		t.Errorf("the verdicts are %v", r.verdicts)
+	r.asking = true
+	r.pass(3 * time.Minute)
+	if stages := r.Glance(r.now).Stages; r.verdicts != nil || r.dealt() != 0 || stages[0].HoldsUp || !stages[1].HoldsUp {
+		t.Fatalf("the verdicts are %v, and the stages %v", r.verdicts, stages)
+	}
+	r.store(r.propose())
+	if r.pass(2 * time.Second); r.verdicts != nil || r.dealt() != 2 {
+		t.Errorf("microbatches are dealt under plan %d, and the verdicts are %v", r.dealt(), r.verdicts)
 	}
 }
 
 func TestAHandInThatComesTooSoonEndsNoMicrobatches(t *testing.T) {
 	r := evenTroupe(t)
+	r.computeS = map[uint64]float32{1: 0.01, 2: 0.01, 3: 0.01, 4: 0.01}
 	r.asking, r.offers = true, map[uint64]*pb.HandIn{1: {Id: 7, Weight: 1}}
-	if r.pass(5 * time.Second); r.courses[1].Closed {
-		t.Error("one hand-in has closed its stage")
+	if r.pass(5 * time.Second); r.hands[1].Owes() == 0 || r.verdicts != nil {
+		t.Errorf("it has the order %v, and the verdicts are %v", r.hands[1].Order, r.verdicts)
 	}
-	if r.pass(3 * time.Minute); len(r.verdicts) != 2 {
-		t.Errorf("the verdicts are %v", r.verdicts)
+	if r.pass(time.Minute); len(r.verdicts) != 2 || r.verdicts[0].Cause != "overdue" {
+		t.Errorf("nobody counts any, and the verdicts are %v", r.verdicts)
 	}
 }
 
 func TestAPauseDoesNotCostAStageTheOnlyTrainerThatHasItsWeights(t *testing.T) {
 	for _, standing := range []*pb.Standing{nil, {}} {
 		r := newTroupe(t, map[uint64]float32{1: 1, 2: 1})
-		stage := r.courses[1].Stage
+		stage := r.schedules[1].Stage
 		r.hung[1], r.natted = true, map[uint64]bool{2: true} // so the other stage could do with it as an owner
 		r.asking, r.trained, r.standing = true, true, standing
 		r.pass(65 * time.Second)

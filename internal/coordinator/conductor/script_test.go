@@ -30,6 +30,10 @@ type script struct {
 	config  Config
 	peers   []*scriptedPeer // by seat
 	outcome *pb.Receipt
+	// In a pipeline the outcome is the first stage's verdict, and these are the last that were stored.
+	receipts []*pb.Receipt
+	noted    *pb.Receipt // the last verdict that has been an outcome
+	partner  *scriptedPeer
 
 	ledgerIsDown bool
 	drained      func(Output)
@@ -58,7 +62,7 @@ type scriptedPeer struct {
 	sketch      *pb.Sketch
 	standing    *pb.Standing
 	traffic     *pb.Traffic
-	shift       *pb.Shift
+	hand        *Hand // in a pipeline
 	miss        *pb.Miss
 	leaving     bool
 }
@@ -81,11 +85,17 @@ func newScript(t *testing.T, links ...float32) *script {
 	return s
 }
 
-// newPipelineScript is the first stage of two. The other's only peer is never heard, so the first's verdict waits.
+const partnerID = 1000
+
+// newPipelineScript is the first stage of two. The other's only peer takes hours, so the first's verdict waits.
 func newPipelineScript(t *testing.T, peers int) *script {
 	s := newScript(t, slices.Repeat([]float32{fastLink}, peers)...)
-	s.config.Settings.Stages, s.config.Settings.Pipeline = 2, &pb.Pipeline{Microbatches: 10}
-	s.config.Plans[0].Stages = append(s.config.Plans[0].Stages, &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: []uint64{1000}}}})
+	s.config.Settings.Stages, s.config.Settings.Pipeline = 2, &pb.Pipeline{Microbatches: 60}
+	s.config.Plans[0].Stages = append(s.config.Plans[0].Stages, &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: []uint64{partnerID}}}})
+	s.partner = &scriptedPeer{address: "open:7400", hello: &pb.Hello{}, hand: &Hand{Stalls: true, ComputeS: 1000}}
+	for _, p := range s.peers {
+		p.hand = &Hand{}
+	}
 	s.takeOver()
 	return s
 }
@@ -104,6 +114,11 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 				s.Hear(s.now, Arrival{ID: uint64(seat + 1), Name: p.name, Report: p.report(s.now, progress(seat))})
 			}
 		}
+		if s.partner != nil {
+			progress := s.holding(0)
+			progress.Tag = s.stages[1].round.Tag()
+			s.Hear(s.now, Arrival{ID: partnerID, Report: s.partner.report(s.now, progress)})
+		}
 		s.Tick(s.now)
 		out := s.Drain()
 		if s.drained != nil {
@@ -112,6 +127,8 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 		for _, dispatch := range out.Orders {
 			if int(dispatch.To) <= len(s.peers) {
 				s.peers[dispatch.To-1].obey(dispatch.Order)
+			} else if dispatch.To == partnerID && s.partner != nil {
+				s.partner.obey(dispatch.Order)
 			}
 		}
 		if out.Record != nil && !s.ledgerIsDown {
@@ -121,15 +138,24 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 		if len(out.Receipts) > 0 {
 			s.outcome = out.Receipts[0]
 		}
+		if s.isPipelined() && s.isDecided() && s.verdict != s.noted {
+			s.outcome, s.noted = s.verdict, s.verdict
+		}
+		if out.Entry != nil {
+			s.Keep(&s.config, out.Entry)
+			if out.Entry.Receipts != nil {
+				s.receipts = out.Entry.Receipts
+			}
+		}
 	}
 }
 
 func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	p.reports++
-	r := &pb.Report{Life: 1 + p.restarts, Leaving: p.leaving, Number: p.reports, Address: p.address, Host: p.host, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Shift: p.shift, Miss: p.miss}
+	r := &pb.Report{Life: 1 + p.restarts, Leaving: p.leaving, Number: p.reports, Address: p.address, Host: p.host, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Miss: p.miss}
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
-		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
+		r.Epoch, r.Serial, r.Plan, r.Stage, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Stage, s.Step, progress
 		r.HandIn = &pb.HandIn{Id: 7, Weight: 1 + p.extraWeight, Norm: p.norm, Loss: p.loss, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
 	}
 	if p.weightless && r.HandIn != nil {
@@ -144,10 +170,16 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	if p.refused != "" {
 		r.Life, r.HandIn = 2, &pb.HandIn{Refused: p.refused, AgeMs: r.HandIn.GetAgeMs()}
 	}
+	if p.hand != nil {
+		p.hand.Fill(r)
+	}
 	return r
 }
 
 func (p *scriptedPeer) obey(order *pb.Order) {
+	if p.hand != nil {
+		p.hand.Obey(order)
+	}
 	if order.Schedule != nil {
 		p.schedule = testkit.Must(allreduce.Read(order.Schedule, vector.ChunkValues)).Schedule
 	}

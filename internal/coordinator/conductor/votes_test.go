@@ -73,11 +73,16 @@ func TestADivergedReplicasMicrobatchesAbortAPipelinesStep(t *testing.T) {
 		prepare func(*script)
 		aborts  bool
 	}{
-		"it is a member":         {func(*script) {}, true},
-		"it is out already":      {func(s *script) { s.reject(s.now, s.seats[faulty], "") }, true},
-		"it did no microbatches": {func(s *script) { s.peers[faulty].weightless = true }, false},
+		"it is a member": {func(*script) {}, true},
+		"it is out already": {func(s *script) {
+			s.play(time.Second, waiting)
+			s.reject(s.now, s.seats[faulty], "")
+		}, true},
+		"it did no microbatches": {func(s *script) { s.peers[faulty].hand.IsIdle = true }, false},
 		"it finished none of them": {func(s *script) {
-			s.peers[faulty].weightless, s.peers[faulty].shift = true, &pb.Shift{Step: 1, Load: &pb.Load{Taken: 1}}
+			s.peers[faulty].hand.Stalls = true
+			s.play(time.Second, waiting)
+			s.peers[faulty].hand.IsIdle = true
 		}, true},
 	} {
 		s := newPipelineScript(t, 3)
@@ -95,9 +100,9 @@ func TestTheMicrobatchesOfAReplicaThatDiesBeforeItsHandInAreJudgedByItsSketch(t 
 		for state, aborts := range map[float32]bool{1: false, 2: true} {
 			s := newPipelineScript(t, 3)
 			for _, p := range s.peers {
-				p.idle, p.sketch, p.shift = true, sketchOf(1), &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+				p.idle, p.sketch, p.hand.Sketch = true, sketchOf(1), sketchOf(1)
 			}
-			s.peers[dying].shift.Sketch = sketchOf(state)
+			s.peers[dying].hand.Sketch = sketchOf(state)
 			s.play(time.Second, waiting)
 			if s.peers[dying].dead = true; leaderChanges {
 				s.takeOver()
@@ -114,14 +119,13 @@ func TestAReplicaIsClearedForItsMicrobatchesOnceTheLedgerHasItsState(t *testing.
 	for _, ledgerIsDown := range []bool{false, true} {
 		s := newPipelineScript(t, 3)
 		for _, p := range s.peers {
-			p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1), Showing: 7}
+			p.idle, p.hand.Sketch = true, sketchOf(1)
 		}
-		s.play(5*time.Second, waiting) // until the other stage is given up
-		s.ledgerIsDown, s.peers[2].shift = ledgerIsDown, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(2), Showing: 8}
+		s.play(2*time.Second, waiting)
+		s.ledgerIsDown, s.peers[2].hand.Sketch = ledgerIsDown, sketchOf(2)
 		s.play(3*paceEvery, waiting)
-		first, _ := s.coursesOf(s.volunteers[1])
-		if last, _ := s.coursesOf(s.volunteers[3]); first.Cleared != 7 || (last.Cleared == 8) == ledgerIsDown {
-			t.Errorf("the ledger is down: %v, and the courses are %v and %v", ledgerIsDown, first, last)
+		if first, last := s.peers[0].hand.Order.Steps[0], s.peers[2].hand.Order.Steps[0]; first.Cleared != 2 || (last.Cleared == 3) == ledgerIsDown {
+			t.Errorf("the ledger is down: %v, and the assignments are %v and %v", ledgerIsDown, first, last)
 		}
 	}
 }
@@ -132,18 +136,13 @@ func TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst(t *testing.T) {
 	if s.play(scriptedDeadline, s.holding); !wasRefused(s.outcome, 3) {
 		t.Fatalf("the outcome is %v", s.outcome)
 	}
-	s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: 1, Plan: 1, Aborted: "in every stage"})
 	for _, p := range s.peers {
-		p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 2, Asked: true, ComputeS: 1, Load: &pb.Load{Open: true, Rate: 1, ServiceS: 1, Down: 1}}
+		p.idle = true
 	}
 	s.outcome = nil
-	next := &scriptedPeer{address: "open:7400", hello: &pb.Hello{}, shift: s.peers[0].shift}
-	s.play(2*time.Second, func(seat int) *pb.Progress {
-		s.Hear(s.now, Arrival{ID: 1000, Report: next.report(s.now, nil)})
-		return waiting(seat)
-	})
-	if sound, outvoted := s.dealer().Course(1), s.dealer().Course(3); len(sound.Deals) == 0 || len(outvoted.Deals) > 0 {
-		t.Errorf("a sound replica is dealt %v, and the other %v", sound.Deals, outvoted.Deals)
+	s.play(2*time.Second, waiting)
+	if sound, outvoted := s.peers[0].hand, s.peers[2].hand; sound.Owes() != 30 || outvoted.Owes() > 0 {
+		t.Errorf("a sound replica is dealt %v, and the other %v", sound.Order, outvoted.Order)
 	}
 }
 
@@ -159,23 +158,21 @@ func TestAReplicaThatContradictsItselfAfterARestartIsNotElected(t *testing.T) {
 
 func TestAWrongReplicaWhosePeerRestartsAmidItsMicrobatchesSpoilsTheStep(t *testing.T) {
 	const astray = 2
-	for _, restarts := range []bool{false, true} {
+	for _, isDealt := range []bool{false, true} {
 		for _, leaderChanges := range []bool{false, true} {
 			s := newPipelineScript(t, 3)
 			for _, p := range s.peers {
-				p.idle, p.sketch, p.shift = true, sketchOf(1), &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+				p.idle, p.sketch, p.hand.Sketch = true, sketchOf(1), sketchOf(1)
 			}
 			p := s.peers[astray]
-			p.sketch, p.shift.Sketch, p.weightless = sketchOf(2), sketchOf(2), true
-			if s.play(time.Second, waiting); restarts {
-				p.restarts, p.shift = 1, &pb.Shift{Plan: 1, Step: 1}
-			}
-			if leaderChanges {
+			p.hand.Sketch, p.hand.IsIdle = sketchOf(2), !isDealt
+			s.play(time.Second, waiting)
+			if p.restarts, p.hand = 1, (&Hand{IsAbsent: true}); leaderChanges {
 				s.takeOver()
 			}
-			s.peers[0].idle, s.peers[1].idle, p.idle = false, false, false
-			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "") != (restarts || leaderChanges) {
-				t.Errorf("it restarts: %v, the leader changes: %v, and the outcome is %v", restarts, leaderChanges, s.outcome)
+			s.peers[0].idle, s.peers[1].idle = false, false
+			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "") != isDealt {
+				t.Errorf("it had microbatches: %v, the leader changes: %v, and the outcome is %v", isDealt, leaderChanges, s.outcome)
 			}
 		}
 	}
@@ -183,14 +180,14 @@ func TestAWrongReplicaWhosePeerRestartsAmidItsMicrobatchesSpoilsTheStep(t *testi
 
 func TestAWrongReplicaThatDidAllTheMicrobatchesIsNamed(t *testing.T) {
 	s := newPipelineScript(t, 3)
-	for _, p := range s.peers {
-		p.idle, p.weightless, p.sketch, p.shift = true, true, sketchOf(1), &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+	for i, p := range s.peers {
+		p.idle, p.sketch, p.hand.Sketch, p.hand.IsIdle = true, sketchOf(1), sketchOf(1), i < 2
 	}
 	s.play(time.Second, waiting)
-	s.peers[2].shift = &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(2)} // its trainer has found the change, and reloads
+	s.peers[2].hand.Sketch = sketchOf(2) // its trainer has found the change, and reloads
 	s.play(time.Second, waiting)
 	s.peers[0].idle, s.peers[1].idle, s.peers[2].idle = false, false, false
-	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "on other weights") {
+	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "on other weights") || s.outcome.Cause != "tainted" {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

@@ -1,0 +1,223 @@
+package conductor
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/message"
+)
+
+// newSwiftScript is a pipeline whose second stage does its part at once.
+func newSwiftScript(t *testing.T, peers int) *script {
+	s := newPipelineScript(t, peers)
+	s.partner.hand = &Hand{}
+	return s
+}
+
+// finishStep plays until the ledger has the step's receipts, and makes the first stage's the outcome.
+func (s *script) finishStep() {
+	s.Helper()
+	s.receipts = nil
+	for end := s.now.Add(3 * scriptedHardEnd); s.receipts == nil; s.play(paceEvery, s.holding) {
+		if s.outcome = nil; s.now.After(end) {
+			s.Fatal("the step does not end")
+		}
+	}
+	s.outcome = s.receipts[0]
+}
+
+// beginStep has the step dealt, and nothing counted by some seats.
+func (s *script) beginStep(stalling ...int) {
+	s.outcome = nil
+	for _, seat := range stalling {
+		s.peers[seat].hand.Stalls = true
+	}
+	s.play(2*time.Second, waiting)
+}
+
+// checkWhole fails unless the step has committed, with each microbatch once in each stage, and with repairs for just these keys.
+func (s *script) checkWhole(repaired ...uint64) {
+	s.Helper()
+	for _, r := range s.receipts {
+		var cells []int
+		for _, member := range r.Members {
+			for _, c := range member.Contributions {
+				cells = slices.AppendSeq(cells, message.ToCells(c.Cells, 1000).All())
+			}
+		}
+		if slices.Sort(cells); len(cells) != 60 || len(slices.Compact(cells)) != 60 || r.LostMicrobatches > 0 {
+			s.Fatalf("a receipt is %v", r)
+		}
+	}
+	if got := each(s.outcome.Repairs, (*pb.Repair).GetId); !slices.Equal(got, repaired) {
+		s.Errorf("the repairs are %v", s.outcome.Repairs)
+	}
+}
+
+func TestALostWorkerCostsNoStepAndNoSentence(t *testing.T) {
+	for name, c := range map[string]struct {
+		strike   func(*scriptedPeer)
+		repaired []uint64
+	}{
+		"a death":               {func(p *scriptedPeer) { p.dead = true }, []uint64{3}},
+		"a restart":             {func(p *scriptedPeer) { p.restarts, p.hand = 1, &Hand{IsAbsent: true} }, []uint64{3}},
+		"a trainer that leaves": {func(p *scriptedPeer) { p.hand.IsAbsent = true }, nil},
+	} {
+		for _, leaderChanges := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				s := newSwiftScript(t, 3)
+				s.beginStep(2)
+				if c.strike(s.peers[2]); leaderChanges {
+					s.takeOver()
+				}
+				began := s.now
+				s.finishStep()
+				if s.checkWhole(c.repaired...); s.outcome.Conducts != nil || s.now.Sub(began) > 8*time.Second {
+					t.Errorf("after %v the receipt is %v", s.now.Sub(began), s.outcome)
+				}
+			})
+		}
+	}
+}
+
+func TestANewLeaderFencesNobodyWhomItHasYetToHear(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.beginStep(2)
+	s.takeOver()
+	s.peers[2].dead = true
+	s.play(2*time.Second, waiting)
+	s.peers[2].dead, s.peers[2].hand.Stalls = false, false
+	s.finishStep()
+	s.checkWhole()
+}
+
+func TestAStageWithoutWorkersAbortsTheStepInAll(t *testing.T) {
+	s := newSwiftScript(t, 2)
+	s.beginStep(0, 1)
+	s.peers[0].dead, s.peers[1].dead = true, true
+	s.finishStep()
+	if r := s.receipts; r[0].Cause != string(step.NoWorker) || r[1].Cause != r[0].Cause || r[1].Members != nil || !strings.Contains(r[1].Aborted, "stage 0 aborted") {
+		t.Errorf("the receipts are %v", r)
+	}
+}
+
+func TestAKeyThatAlwaysMisweighsIsNamedAndAbortsFewSteps(t *testing.T) {
+	s, aborts := newSwiftScript(t, 3), 0
+	s.peers[1].name, s.peers[1].hand.ExtraWeight = "mallory", 9
+	for range 18 {
+		if s.finishStep(); s.outcome.Aborted == "" {
+			continue
+		}
+		if aborts++; !strings.Contains(s.outcome.Aborted, "mallory") || len(s.outcome.Conducts) != 1 || s.outcome.Conducts[0].Id != 2 {
+			t.Fatalf("the receipt is %v", s.outcome)
+		}
+	}
+	if aborts == 0 || aborts > 4 {
+		t.Errorf("%d of 18 steps abort", aborts)
+	}
+}
+
+func TestASwallowerIsFencedAndThenBenchedForAFewSteps(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	swallower := s.peers[1].hand
+	swallower.Stalls = true
+	for range 2 {
+		s.finishStep()
+		s.checkWhole(2)
+	}
+	s.beginStep(0)
+	s.play(2*time.Second, waiting)
+	if why := s.Glance(s.now).Stages[0].Seats[1].Benched; !strings.Contains(why, "works again from step 5") {
+		t.Errorf("it is benched as %q", why)
+	}
+	swallower.Stalls, s.peers[0].hand.Stalls = false, false
+	for _, works := range []bool{false, false, true} {
+		s.finishStep()
+		if s.checkWhole(); (s.outcome.Members[1].Weight > 0) != works {
+			t.Errorf("the receipt is %v", s.outcome)
+		}
+	}
+}
+
+func TestALateTrainerLosesItsShareOnceAndIsShown(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.finishStep()
+	s.peers[2].hand.IsAbsent = true
+	s.finishStep()
+	s.checkWhole()
+	s.beginStep(0)
+	if s.peers[0].hand.Owes() != 30 {
+		t.Errorf("it is still expected, and another has %v", s.peers[0].hand.Order)
+	}
+	s.play(3*time.Second, waiting)
+	if why := s.Glance(s.now).Stages[0].Seats[2].Benched; !strings.Contains(why, "does not ask") {
+		t.Errorf("it gets none as %q", why)
+	}
+	s.peers[0].hand.Stalls, s.peers[2].hand.IsAbsent = false, false
+	s.finishStep()
+	if s.finishStep(); s.outcome.Members[2].Weight != 20 {
+		t.Errorf("it is back, and the receipt is %v", s.outcome)
+	}
+}
+
+func newOverlappingScript(t *testing.T) *script {
+	s := newSwiftScript(t, 2)
+	s.settings.Pipeline.Overlap = true
+	s.takeOver()
+	return s
+}
+
+func TestAStepThatWasOnlyBegunAheadOutlastsItsTrainers(t *testing.T) {
+	s := newOverlappingScript(t)
+	s.peers[0].hand.WorksAhead, s.partner.hand.WorksAhead = true, true
+	s.finishStep()
+	s.peers[0].dead, s.peers[1].dead, s.partner.hand, s.outcome = true, true, &Hand{IsAbsent: true}, nil
+	if s.play(3*scriptedHardEnd, waiting); s.outcome != nil || len(s.queue.Open()) != 1 {
+		t.Errorf("the outcome is %v, and %d steps are open", s.outcome, len(s.queue.Open()))
+	}
+}
+
+func TestAStepThatNoTrainerHasTheBaseForIsSkippedAtOnce(t *testing.T) {
+	s := newOverlappingScript(t)
+	s.finishStep()
+	for _, p := range s.peers {
+		p.hand.Base = new(uint64(1)) // they have restarted
+	}
+	began := s.now
+	if s.finishStep(); !strings.Contains(s.outcome.Aborted, "state after step 0") || s.now.Sub(began) > time.Second {
+		t.Fatalf("after %v the receipt is %v", s.now.Sub(began), s.outcome)
+	}
+	for _, p := range s.peers {
+		p.hand.Base = new(uint64(2))
+	}
+	s.finishStep()
+	s.checkWhole()
+}
+
+func TestAStepEndsIfTrainersOnlyWaitForIt(t *testing.T) {
+	s := newSwiftScript(t, 2)
+	s.peers[0].hand.Waits, s.peers[1].hand.IsAbsent = true, true
+	if s.finishStep(); !strings.Contains(s.outcome.Aborted, "no trainer of the stage asked") {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
+func TestAStepAbortsIfAReplicaDiesWithMicrobatchesAndHasShownNoSketch(t *testing.T) {
+	for _, othersShow := range []bool{false, true} {
+		s := newSwiftScript(t, 3)
+		for _, p := range s.peers {
+			if othersShow {
+				p.sketch = sketchOf(1)
+			}
+		}
+		s.beginStep(2)
+		s.peers[2].dead = true
+		if s.finishStep(); strings.Contains(s.outcome.Aborted, "nobody could check") != othersShow || (s.outcome.Aborted != "") != othersShow {
+			t.Errorf("the others send sketches: %v, and the step ends with %q", othersShow, s.outcome.Aborted)
+		}
+	}
+}
