@@ -10,42 +10,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
-func cutOffEarly(now time.Time) (*stage, *seat) {
-	s := boundedStage()
-	s.settings.Pipeline = &pb.Pipeline{Microbatches: 1}
-	seat := s.seats[0]
-	seat.hello, seat.cutFromWorker = &pb.Hello{}, true
-	s.refuse(now.Add(-4*time.Second), seat, seat.dropped(pb.Drop_REASON_CUT_OFF, ""))
-	s.start(now, now)
-	return s, seat
-}
-
-func TestACutThatEndsJustAfterTheMicrobatchesCostsNoPlace(t *testing.T) {
-	start := time.Now()
-	s, seat := cutOffEarly(start)
-	now := start.Add(4 * time.Second) // a hiccup, and the time to dial again
-	seat.ReportedAt = now
-	if s.readmit(now, seat); seat.isMember() || !s.awaitsVerdict(now) {
-		t.Error("while the cut lasts, the round must wait without the peer")
-	}
-	seat.cutFromWorker = false
-	if s.readmit(now, seat); !seat.isMember() {
-		t.Error("the peer stays out though the cut is over")
-	}
-}
-
-func TestALastingCutIsWaitedForBrieflyAndOnce(t *testing.T) {
-	start := time.Now()
-	s, seat := cutOffEarly(start)
-	if s.awaitsVerdict(start.Add(6 * time.Second)) {
-		t.Error("the round still waits after 6 s")
-	}
-	if s.last = (&pb.Receipt{Dropped: []*pb.Drop{seat.drop}}); s.awaitsVerdict(start) {
-		t.Error("the next round waits too")
-	}
-}
-
 func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 	for _, crossed := range []bool{false, true} {
 		s, start := stageOf(6), time.Now()

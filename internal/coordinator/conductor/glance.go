@@ -8,7 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/crew"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
 // Glance shows the run to those who watch it. It changes nothing, and leaves all reckoning to them.
@@ -45,13 +45,11 @@ func (c *Conductor) glanceAtPipeline(now time.Time, glance *pb.Glance) {
 			counted += seat.Owed - seat.Left
 		}
 	}
-	isWaiting := c.holdsTrainersUp(now) && now.Sub(latest(p.askedAt, p.stall.movedAt)) > stalledAfter
-	for i, own := range p.crews {
-		stage := glance.Stages[i]
+	for i, stage := range glance.Stages[:len(p.crews)] {
 		if p.isComputing() {
 			stage.PipingMs, glance.MicrobatchesDone = new(uint32(now.Sub(p.openedAt).Milliseconds())), uint32(counted/c.stages[0].visits())
 		}
-		stage.HoldsUp = isWaiting && !p.askedAt.IsZero() && !own.Has((*crew.Stint).IsReady)
+		stage.HoldsUp = c.isHeldUpBy(now, i)
 		for _, open := range c.passages {
 			stage.Repairs = append(stage.Repairs, c.repairsOf(open, i)...)
 		}
@@ -68,7 +66,7 @@ func (c *commons) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {
 		seat.Up.UsedRate, seat.Down.UsedRate = 1e6*v.traffic.DeliveredBytes/intervalUs, 1e6*v.traffic.ReceivedBytes/intervalUs
 	}
-	if v.isAsking() {
+	if v.isAsking() && pipeline.IsPositive(v.last.Work.Rate) {
 		seat.MicrobatchesPerS = v.last.Work.Rate
 	}
 	if v.seat != nil && v.silence(now) == nil && !controls.Halts(v.seat.stage.plan) {

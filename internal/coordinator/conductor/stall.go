@@ -9,15 +9,15 @@ import (
 	"github.com/commonweal/swarmweave/internal/step"
 )
 
-// A step in which nothing is queued and no parcel arrives for this long, and for three trips, has a worker that swallows microbatches.
-const stalledAfter = 8 * time.Second
-
 // A stall is how long no parcel of a step has arrived, and no cell has been counted.
 type stall struct {
 	moves    int
 	movedAt  time.Time
 	suspects int // so far
 }
+
+// stalledAfter is how long a step in which nothing is queued may stand still, before some worker must be swallowing microbatches.
+func (p *passage) stalledAfter() time.Duration { return max(8*time.Second, seconds(3*p.roster.TripS)) }
 
 func (c *commons) holders(p *passage) []crew.Holder {
 	return each(p.seats, func(seat step.SeatView) crew.Holder {
@@ -33,7 +33,7 @@ func (c *commons) holders(p *passage) []crew.Holder {
 // that one has sent, so if the step stalls again it is the neighbour's turn.
 func (c *Conductor) watchStall(now time.Time, patience time.Duration) {
 	p := c.oldest()
-	holders, moves, limit := c.holders(p), 0, max(stalledAfter, seconds(3*p.roster.TripS))
+	holders, moves, limit := c.holders(p), 0, p.stalledAfter()
 	for _, h := range holders {
 		if moves += h.Owed - h.Left; h.Queued > 0 {
 			limit = max(limit, patience/2)
@@ -63,4 +63,17 @@ func (c *Conductor) watchStall(now time.Time, patience time.Duration) {
 	for _, work := range c.queue.Open() {
 		work.Suspect(suspect.Worker)
 	}
+}
+
+// isHeldUpBy reports whether trainers have long waited for a stage: for any of its own to ask, or to pass microbatches on.
+func (c *Conductor) isHeldUpBy(now time.Time, stage int) bool {
+	p := c.oldest()
+	if p.work == nil {
+		return c.holdsTrainersUp(now) && now.Sub(p.askedAt) > c.stages[stage].deadline/2 && !p.crews[stage].Has((*crew.Stint).IsReady)
+	}
+	if p.askedAt.IsZero() || now.Sub(p.stall.movedAt) <= p.stalledAfter() {
+		return false
+	}
+	suspect, isFound := crew.WhoStalls(c.holders(p))
+	return isFound && suspect.Stage == stage
 }
