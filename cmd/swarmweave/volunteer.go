@@ -60,9 +60,10 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 	if err != nil {
 		return err
 	}
-	config.Launches = len(c.Script) == 0
+	config.Launches, config.Handle = len(c.Script) == 0, &peer.Handle{}
 	v := volunteer.Volunteer{
 		Peer:   func(ctx context.Context) error { return peer.Run(ctx, config) },
+		Finish: config.Handle.Finish,
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
 		Hours:  c.Hours, Resting: restIn(c.Dir), Log: log,
 	}

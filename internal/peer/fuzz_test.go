@@ -62,9 +62,12 @@ func soundOrder(serial, step uint64) *pb.Order {
 			Epoch: 1, Serial: serial, Plan: 1, Step: step, Attempt: 1, Values: 10_000, Slices: slices(),
 			Seats: []*pb.Seat{{Id: me}, {Id: 2}, {Id: 3}},
 		},
-		Course: &pb.Course{
-			Plan: 1, Step: step, Stages: 2, Rate: 10, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: 100},
-			After: []*pb.Course_Neighbour{{Id: 4, Hop: 4}},
+		Work: &pb.WorkOrder{
+			Version: serial, Window: 2, Rate: 10, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: 100}, Neighbours: []*pb.Neighbour{{Id: 4, Hop: 4}},
+			Steps: []*pb.Assignment{{
+				Key: &pb.StepKey{Step: step, Plan: 1, Base: step - 1, Entry: step}, Shape: &pb.StepShape{Stages: 2, Microbatches: 8}, Stage: 1, Seat: 1,
+				Holds: []uint32{0, 8}, Owes: []uint32{0, 8}, Before: []*pb.Assignment_Link{{Id: 4, Life: 1, Seat: 2, Cells: []uint32{0, 8}}},
+			}},
 		},
 		Advice: &pb.Advice{Goal: &pb.Position{Step: step - 1}, ResultBytes: 40_000, Checkpoints: []*pb.Named{{Source: &pb.Source{Snapshot: &pb.Snapshot{}}}}, Appointment: &pb.Appointment{Step: step}},
 		Pace: &pb.Pace{
@@ -81,6 +84,7 @@ func FuzzOrders(f *testing.F) {
 		for serial := uint64(1); !dice.Spent(); serial++ {
 			step += uint64(dice.Roll(2))
 			order := soundOrder(serial, step)
+			order.Work.Life = p.core.Report(time.Now()).GetLife()
 			for range dice.Roll(4) {
 				dice.Message(order)
 			}

@@ -1,11 +1,25 @@
 package peer
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/volunteer"
 )
+
+// A Handle reaches the peer that is running with it in its Config.
+type Handle struct{ peer atomic.Pointer[Peer] }
+
+// Finish is the first half of a goodbye, for which the trainer must still run. It returns once the steps that have the peer's
+// microbatches are decided.
+func (h *Handle) Finish() {
+	p := h.peer.Load()
+	for isFinished := p == nil; !isFinished; {
+		p.tell(func(now time.Time) { isFinished = p.core.Finish(now) })
+		isFinished = isFinished || !sleep(p.working, core.PartEvery)
+	}
+}
 
 // part takes the peer out of the rounds, and waits for as long as the run needs its files.
 func (p *Peer) part() error {

@@ -76,7 +76,9 @@ type Config struct {
 	StageMemoryBytes uint64
 	// WrapParts, unless it is nil, stands between the member and each store of the chunks that it owns.
 	WrapParts func(member.PartStore, *member.Member) member.PartStore
-	Log       *slog.Logger
+	// Handle may be nil.
+	Handle *Handle
+	Log    *slog.Logger
 }
 
 // A Peer is one running volunteer.
@@ -231,6 +233,10 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.state.keep(work) })
 	if p.archivist != nil {
 		p.running.Go(func() { p.archivist.keep(work) })
+	}
+	if handle := p.config.Handle; handle != nil {
+		handle.peer.Store(p)
+		defer handle.peer.Store(nil)
 	}
 
 	select {

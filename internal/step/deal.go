@@ -138,7 +138,8 @@ func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 
 // advise brings every seat's advice up to date.
 func (s *Step) advise(roster [][]Candidate, isOldest bool) {
-	s.isComplete = isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 })
+	s.isComplete = isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 }) &&
+		!slices.ContainsFunc(s.stages, func(row stage) bool { return !isEmpty(row.unowed) })
 	unwanted := s.unwanted()
 	var spare Set
 	if s.isShortened && s.mayLose() > 0 {

@@ -29,6 +29,8 @@ const (
 type Volunteer struct {
 	// Peer runs until ctx ends. An error is one that no new start would mend.
 	Peer func(ctx context.Context) error
+	// Finish, unless it is nil, comes before the trainer is interrupted. It returns once the run can do without that at no loss.
+	Finish func()
 	// Status fails until the peer has enrolled.
 	Status func(ctx context.Context) (trainer.Status, error)
 	// Train runs the trainer until it exits, or ctx ends. It returns nil if the trainer has done its work.
@@ -162,7 +164,15 @@ func (v Volunteer) work(ctx context.Context) error {
 // train returns nil unless the trainer has failed by itself, in a run that goes on.
 func (v Volunteer) train(ctx context.Context) error {
 	v.Log.Info("starting the trainer")
-	err := runPastHangs(ctx, v.Train, v.away, v.Log)
+	training, interrupt := context.WithCancel(context.WithoutCancel(ctx))
+	defer interrupt()
+	defer context.AfterFunc(ctx, func() {
+		if v.Finish != nil {
+			v.Finish()
+		}
+		interrupt()
+	})()
+	err := runPastHangs(training, v.Train, v.away, v.Log)
 	if ctx.Err() != nil {
 		return nil
 	}

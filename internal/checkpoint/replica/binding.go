@@ -50,13 +50,22 @@ func (r *Replica) Bind(now time.Time, t Trainer) bool {
 	r.NoteTrainer(now, t)
 	r.journey.from, r.watch.idleFor = t.At.Step, 0
 	step := t.At.Step + 1
-	if _, isBound := r.madeIn[step]; (!isBound || r.member.HasRefused(step)) && r.goal() != nil && r.member.Schedule().Step == step {
-		if r.review(); r.isInDoubt() {
+	if _, isBound := r.madeIn[step]; (!isBound || r.member.HasRefused(step)) && r.member.Schedule().Step == step {
+		if r.Doubts() {
 			delete(r.madeIn, step)
 			return false
 		}
 	}
 	return r.BindStage(step, t.At.Stage)
+}
+
+// Doubts reports whether the trainer's state has come into doubt, by all that is known now.
+func (r *Replica) Doubts() bool {
+	if r.goal() == nil {
+		return false
+	}
+	r.review()
+	return r.isInDoubt()
 }
 
 // BindStage is Bind for a trainer that has no state.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -166,7 +167,18 @@ func (c *Call) contribute(now time.Time) Action {
 	if stale != nil {
 		return c.finish(stale)
 	}
-	return nil
+	if !s.Pipelined {
+		return nil
+	}
+	if c.Weight == 0 { // the round gives that to whoever contributes nothing
+		c.outcome.Given = allreduce.NoData
+	}
+	if m.IsPast(c.Step) {
+		return nil
+	}
+	c.endPhase(now)
+	c.outcome.HandIn = cmp.Or(m.HandedIn(c.Step), allreduce.NoData)
+	return Notify{Event: trainer.EventAccepted, HandIn: c.outcome.HandIn, Given: c.outcome.Given}
 }
 
 // Preview has an input's parts leave before its inspection is over, and reports whether they do.
@@ -233,6 +245,9 @@ func (c *Call) Offer(now time.Time, input member.Input, refusal error) (isTaken 
 func (c *Call) offerSum(now, begun time.Time, input member.Input, stale, refusal error) (isTaken bool, _ error) {
 	defer c.core.settleStation()
 	sitting := c.claim.from
+	if stale == nil && c.At != nil && c.held.Doubts() { // binding looks only before a step's first contribution
+		stale = movedTo(c.core.Member.Schedule().Stage, "this trainer's state has come into doubt. Its peer is in")
+	}
 	switch {
 	case !c.claim.stands() && (sitting.HasContributed(c.claim.share.Serial) || (c.Op == trainer.OpAverage && c.core.Member.IsPast(c.Step))):
 		return false, stale

@@ -77,20 +77,23 @@ func (c *Core) noteServed(now time.Time, neighbour uint64, f wire.Frame) {
 // IsLeaving reports whether the peer has told the leader not to wait for it.
 func (c *Core) IsLeaving() bool { return c.presence > Finishing }
 
-// Leave takes the peer out of the rounds. Call Part until it is over, and then SayGoodbye.
-func (c *Core) Leave(now time.Time) {
-	assert.That(c.presence == Staying, "a peer leaves once")
-	c.presence, c.since = Finishing, now
-	c.Station.Leave(now)
-	c.settleStation()
-	if c.Station.HasStake() {
-		c.log.Info("leaving as soon as the step that has this peer's microbatches is decided; interrupt again to leave at once")
+// Finish has the peer take no more microbatches, and reports whether its trainer may go. Call it until it does.
+func (c *Core) Finish(now time.Time) (isFinished bool) {
+	if c.presence == Staying {
+		c.presence, c.since = Finishing, now
+		c.Station.Leave(now)
+		c.settleStation()
+		if c.Station.HasStake() {
+			c.log.Info("leaving as soon as the step that has this peer's microbatches is decided; interrupt again to leave at once")
+		}
 	}
-	c.finishSteps(now)
+	return c.presence > Finishing || !c.Station.HasStake() || c.stranded || c.isForsaken(now) || now.Sub(c.since) > PartingPatience
 }
 
-func (c *Core) finishSteps(now time.Time) {
-	if c.Station.HasStake() && !c.stranded && !c.isForsaken(now) && now.Sub(c.since) <= PartingPatience {
+// Leave takes the peer out of the rounds, once it has finished. Call Part until it is over, and then SayGoodbye.
+func (c *Core) Leave(now time.Time) {
+	assert.That(!c.IsLeaving(), "a peer leaves once")
+	if isFinished := c.Finish(now); !isFinished {
 		return
 	}
 	c.presence, c.since, c.wantedAt = Unadvised, now, now
@@ -104,7 +107,7 @@ func (c *Core) finishSteps(now time.Time) {
 func (c *Core) Part(now time.Time) Presence {
 	assert.That(c.presence != Staying, "Leave comes before Part")
 	if c.presence == Finishing {
-		c.finishSteps(now)
+		c.Leave(now)
 	}
 	if c.presence == Unadvised {
 		c.awaitAdvice(now)

@@ -58,18 +58,23 @@ func (c *Call) checkPipelined() error {
 	return nil
 }
 
-// checkAssignment is the error of a trainer that must catch up before it can work on the step. With overlap, it has the step
-// before to finish first.
-func (c *Call) checkAssignment() error {
-	switch a := c.core.Station.At(c.Step); {
-	case a == nil:
-	case a.Sketched && c.Sketch == nil:
+// checkState is the error of a trainer that must catch up before it can work on the step. With overlap, it has the step before
+// to finish first. The step need not be open for that, as it may wait for this very trainer.
+func (c *Call) checkState() error {
+	m, a := c.core.Member, c.core.Station.At(c.Step)
+	if a.GetSketched() && c.Sketch == nil {
 		return Failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")
-	case c.At == nil || !c.core.Member.IsPast(c.Step-1):
-	case c.At.Stage != a.Stage:
-		return Failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", a.Stage)
-	case c.At.Step < a.Key.Base:
-		return Failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", c.Step, a.Key.Base)
+	}
+	base := a.GetKey().GetBase()
+	if last := m.Outcome(c.Step - 1); a == nil && last != nil && last.Receipt.Aborted != "" {
+		base = c.Step - 1
+	}
+	switch s := m.Schedule(); {
+	case c.At == nil || s.Step != c.Step:
+	case c.At.Stage != s.Stage:
+		return Failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", s.Stage)
+	case c.At.Step < base:
+		return Failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", c.Step, base)
 	}
 	return c.checkPipelined()
 }
@@ -92,10 +97,10 @@ func (c *Call) doTasks(time.Time) Action {
 	case c.unanswered > 0:
 	case fault != "":
 		return c.finish(c.void(fault))
-	case c.core.Member.IsPast(c.Step):
+	case c.sitting.IsOver():
 		return nil
 	default:
-		if err := c.checkAssignment(); err != nil {
+		if err := c.checkState(); err != nil {
 			return c.finish(err)
 		}
 	}

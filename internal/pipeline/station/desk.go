@@ -59,7 +59,6 @@ type Sitting struct {
 	// cut is the contribution that the trainer is to make, and contributed the serial of its last.
 	cut         *worker.Task
 	isCutTold   bool
-	cutFor      time.Duration
 	contributed uint64
 	sum, total  Tally // since the last contribution, and in all
 	hasWeight   bool  // its sum has, by the trainer's answers
@@ -239,7 +238,7 @@ func (d *Sitting) take(now time.Time, task worker.Task) {
 	a := d.station.At(d.step)
 	switch {
 	case task.Kind == worker.Contribute:
-		d.cut, d.isCutTold, d.cutFor = &task, false, 0
+		d.cut, d.isCutTold = &task, false
 	case !task.Counts && !d.Repeats && !d.Contributes:
 		d.void(unable)
 	case task.Kind == worker.Backward:
@@ -265,6 +264,17 @@ func (d *Sitting) Due() (serial uint64, sum Tally) {
 	}
 	d.isCutTold, sum, d.sum = true, d.sum, Tally{}
 	return d.cut.Serial, sum
+}
+
+// IsOver reports whether the trainer can have nothing more to do: the step is decided, or it hands in once and has nothing to.
+func (d *Sitting) IsOver() bool {
+	s := d.station
+	a := s.At(d.step)
+	if d.Contributes || !a.GetComplete() {
+		return s.member.IsPast(d.step)
+	}
+	key, seat := message.ToKey(a.Key), int(a.Seat)
+	return seat == 0 || (s.worker.Works(key, seat) && !s.worker.NeedsTrainer(key, seat))
 }
 
 // Owed is the serial of the contribution that the trainer has been asked for, or 0. The sitting may be nil.

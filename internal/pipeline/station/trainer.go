@@ -150,16 +150,7 @@ func (t *trainer) patience() time.Duration {
 
 // watchTrainer fails the seats of a trainer that has frozen, so that others repair them.
 func (s *Station) watchTrainer(passed time.Duration) {
-	// Between the tally and its hand-in, a script has no way to say that it is alive.
-	const handInPatience = 30 * time.Second
 	t := &s.trainer
-	for _, d := range s.sittings {
-		if d.hasRisen && d.Owed() != 0 {
-			if d.cutFor += passed; d.cutFor > max(handInPatience, t.patience()) {
-				d.void(unhanded)
-			}
-		}
-	}
 	if isAwaited := len(t.tasks) > 0 || (t.beats && slices.ContainsFunc(s.sittings, (*Sitting).serves)); !isAwaited {
 		t.quiet = 0
 		return

@@ -3,7 +3,6 @@ package endtoend_test
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -64,7 +63,8 @@ func TestAPeerThatIsRevokedWhileItsStageWaitsForTheOthersDoesNotCount(t *testing
 
 	honest := handIns[stages[1][1]]
 	<-honest.answered
-	if honest.err == nil || !strings.Contains(honest.err.Error(), rogue.config.Name+" was left out") {
+	isRogue := func(drop trainer.Drop) bool { return drop.ID == rogue.id && drop.Reason == "revoked" }
+	if receipt := honest.reply.Receipt; honest.err == nil || receipt == nil || receipt.Aborted == "" || !slices.ContainsFunc(receipt.Dropped, isRogue) {
 		t.Errorf("the step must abort without the revoked peer's microbatches, and ends with %v: %+v", honest.err, honest.reply.Receipt)
 	}
 }
