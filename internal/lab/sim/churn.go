@@ -32,9 +32,27 @@ var churnFaults = []fault{
 	}},
 	{"@ has its trainer hang", hang},
 	{"@ has its trainer restarted", restartTrainer},
-	{"@ hands in NaNs", func(_ *world, m *machine, until time.Duration) { m.habits.badUntil = until }},
-	{"@ computes NaNs", func(_ *world, m *machine, until time.Duration) { m.habits.refusesUntil = until }},
-	{"@ runs out of memory", func(_ *world, m *machine, until time.Duration) { m.habits.losesUntil = until }},
+	{"@ hands in NaNs", alone(func(h *habits) *time.Duration { return &h.badUntil })},
+	{"@ computes NaNs", alone(func(h *habits) *time.Duration { return &h.refusesUntil })},
+	{"@ runs out of memory", alone(func(h *habits) *time.Duration { return &h.losesUntil })},
+}
+
+// alone gives a habit to one trainer of a stage in a step. If two failed at one microbatch, they would pass for a bad sample.
+func alone(habit func(*habits) *time.Duration) func(*world, *machine, time.Duration) {
+	return func(w *world, m *machine, until time.Duration) {
+		step := w.ledger.openStep(0)
+		since := w.now
+		if t := w.judge.tries[step]; t != nil {
+			since = t.openedAt
+		}
+		fails := func(id uint64) bool {
+			h := w.byID[id].habits
+			return id != m.id && max(h.badUntil, h.refusesUntil, h.losesUntil) >= since
+		}
+		if !slices.ContainsFunc(w.ledger.placed(w.ledger.stageOf(m.id, step, 0), step), fails) {
+			*habit(&m.habits) = until
+		}
+	}
 }
 
 // chooseChurn overrules what was chosen for a training story, and returns the number of peers.

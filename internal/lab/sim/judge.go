@@ -69,7 +69,7 @@ type judge struct {
 	firstEpochs  map[uint64]uint64     // by step, the earliest under which a part was sent
 	synced       []copyOnDisk
 	rotted       map[*file]bool
-	origins      map[handInKey]*call
+	origins      map[handInKey]origin
 	finished     map[pass]bool
 	firstTasks   map[*peer]firstTask
 	summoned     map[summons]bool
@@ -120,7 +120,7 @@ func newJudge(w *world) judge {
 		sentParts: map[sentPart][]uint64{}, firstEpochs: map[uint64]uint64{},
 		rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{heldAt: map[heldKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
-		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
+		origins:    map[handInKey]origin{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, endedIn: map[stepKey]uint64{}, logbook: logbook{tries: map[uint64]*try{}},
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]float64{},
@@ -181,7 +181,8 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 		}
 		for i, seat := range slices.DeleteFunc(slices.Clone(was.Seats), (*pb.Seat).GetGuest) {
 			is := s.Seats[i]
-			if s.Attempt < was.Attempt || (seat.HandIn != 0 && seat.HandIn != is.HandIn) || (s.Attempt == was.Attempt && (seat.Drop == nil) != (is.Drop == nil)) {
+			mayBeRepaired := j.w.isPipelined() && (s.Attempt > was.Attempt || seat.Weight == 0)
+			if s.Attempt < was.Attempt || (seat.HandIn != 0 && seat.HandIn != is.HandIn && !mayBeRepaired) || (s.Attempt == was.Attempt && (seat.Drop == nil) != (is.Drop == nil)) {
 				j.violate(recordKept, "attempt %d of step %d was recorded with %v, and attempt %d has %v", was.Attempt, s.Step, seat, s.Attempt, is)
 			}
 		}

@@ -28,11 +28,11 @@ func (j *judge) shown(p *peer, m model) {
 // noteWitness records that a conductor has been shown a hand-in.
 func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	key := stepKey{report.Stage, report.Step}
-	c := j.origins[handInKey{from.id, report.Step, allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}}]
+	o, isKnown := j.origins[handInKey{from.id, report.Step, allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}}]
 	isOver := j.endedIn[key] == report.Epoch
 	isNoted := slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == from.id && v.heardIn == report.Epoch })
-	if c != nil && report.HandIn.Sketch != nil && !isOver && !isNoted {
-		j.votes[key] = append(j.votes[key], vote{from.id, c.model, report.Epoch})
+	if isKnown && report.HandIn.Sketch != nil && !isOver && !isNoted {
+		j.votes[key] = append(j.votes[key], vote{from.id, o.model(), report.Epoch})
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -89,15 +90,44 @@ func (j *judge) proposed(t *term, plan *pb.Plan) {
 	}
 }
 
-// madeBy notes the call in which a hand-in was computed.
-func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
+// An origin is a hand-in, with the calls in which it was computed. In a pipeline each of them is one contribution.
+type origin struct {
+	gradient
+	calls []call
+}
+
+func (o origin) model() model { return o.calls[len(o.calls)-1].model }
+
+func (o origin) finished() (passes []pass) {
+	for _, c := range o.calls {
+		passes = append(passes, c.finished...)
+	}
+	return passes
+}
+
+// fold takes a gradient that the peer has taken under some weight. If that is more than its own, the last hand-in must be in it too.
+// The arithmetic is that of docs/coding.md.
+func (p *peer) fold(c *call, g gradient, weight float64) origin {
+	made := *c
+	made.sitting = new(*c.sitting) // which goes on
+	sum, was := origin{gradient{bytes.Clone(g.data), g.weight, g.absurdity}, []call{made}}, p.lastHandIn
+	if p.w.isPipelined() && weight > g.weight && len(was.calls) > 0 && was.calls[0].step == c.step && len(was.data) == len(g.data) {
+		mean := weightedMean([]weighted{{was.data, was.weight}, {g.data, g.weight}})
+		sum = origin{gradient{mean.data, mean.weight, cmp.Or(g.absurdity, was.absurdity)}, slices.Concat(was.calls, sum.calls)}
+	}
+	p.lastHandIn = sum
+	return sum
+}
+
+// madeBy notes where a hand-in has come from.
+func (j *judge) madeBy(p *peer, o origin, named allreduce.Contribution) {
+	c := o.calls[0]
 	key := handInKey{p.id, c.step, named}
 	// All hand-ins of weight 0 have one name. One on wrong weights is rightly refused, whatever a later life hands in.
-	if earlier := j.origins[key]; earlier == nil || named.Weight > 0 || !j.w.hasState() || j.looksTrue(earlier.model) {
-		made, sat := *c, *c.sitting // which may go on
-		made.sitting, j.origins[key] = &sat, &made
+	if earlier, isKnown := j.origins[key]; !isKnown || named.Weight > 0 || !j.w.hasState() || j.looksTrue(earlier.model()) {
+		j.origins[key] = o
 	}
-	if j.w.isPipelined() && j.clocks[stepKey{c.stage, c.step}] == nil && named.Weight > 0 && !p.station.At(c.step).GetComplete() {
+	if j.w.isPipelined() && !p.station.At(c.step).GetComplete() {
 		j.w.tally.Early++
 	}
 }
@@ -106,19 +136,22 @@ func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
 func (j *judge) checkOrigins(r *pb.Receipt) {
 	w, countedBy, visits := j.w, map[pass]uint64{}, j.w.visits(r.Stage)
 	for _, m := range r.Members {
-		c, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}], w.nameOf(m.Id)
+		o, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}], w.nameOf(m.Id)
 		if m.Weight == 0 {
 			continue
 		}
-		if j.checkBase(name, c.sitting, r); w.hasState() {
-			j.checkEdition(name, c.edition, r)
-			j.checkCounted(m.Id, c.model, r)
+		for _, c := range o.calls {
+			if j.checkBase(name, c.sitting, r); w.hasState() {
+				j.checkEdition(name, c.edition, r)
+				j.checkCounted(m.Id, c.model, r)
+			}
 		}
-		if w.isPipelined() && m.Claim()*float64(visits) != float64(len(c.finished)) && !w.rogue.hasBoasted(m, r) {
-			j.violate(countedOnce, "%s has weight %g in step %d, but finished %d microbatches", name, m.Weight, r.Step, len(c.finished))
+		finished := o.finished()
+		if w.isPipelined() && m.Claim()*float64(visits) != float64(len(finished)) && !w.rogue.hasBoasted(m, r) {
+			j.violate(countedOnce, "%s has weight %g in step %d, but finished %d microbatches", name, m.Weight, r.Step, len(finished))
 		}
-		j.checkCells(name, m, c.finished)
-		for _, at := range c.finished {
+		j.checkCells(name, m, finished)
+		for _, at := range finished {
 			if at.plan != r.Plan || at.stage%int(w.settings.Stages) != int(r.Stage) {
 				j.violate(plansInOrder, "%s is counted in stage %d under plan %d, with a microbatch of stage %d under plan %d", name, r.Stage, r.Plan, at.stage, at.plan)
 			}
@@ -148,7 +181,7 @@ func (j *judge) checkBatch(step []*pb.Receipt) {
 			if m.Weight == 0 {
 				continue
 			}
-			for _, at := range j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}].finished {
+			for _, at := range j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}].finished() {
 				counted[at.stage] = append(counted[at.stage], at.microbatch)
 			}
 		}

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"bytes"
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -46,7 +44,7 @@ type sitting struct {
 	isSeated bool
 	over     bool
 	kept     map[uint64]draws // between their two passes
-	// finished has the passes of all its sums. The tally and the losses are of the last.
+	// These are of its open sum.
 	finished []pass
 	losses   int
 	tally    station.Tally
@@ -54,8 +52,6 @@ type sitting struct {
 	// serial is that of the contribution which is due, or 0.
 	serial       uint64
 	contributing *request
-	// handedIn is the mean of its contributions so far.
-	handedIn gradient
 }
 
 // A pass is a microbatch at one stage.
@@ -128,7 +124,7 @@ func (t *trainer) contribute(s *sitting) (isVoid bool) {
 			c.handedIn = true
 			t.offer(c, s.contributing, action.Inspector, c.vector)
 		case core.Finish:
-			if s.serial, s.contributing, s.losses = 0, nil, 0; action.Err != nil {
+			if s.serial, s.contributing, s.finished, s.losses = 0, nil, nil, 0; action.Err != nil {
 				t.peer.w.say(t.peer.name, "gives its sum of step %d up: %v", s.step, action.Err)
 			}
 			return action.Err != nil
@@ -136,16 +132,6 @@ func (t *trainer) contribute(s *sitting) (isVoid bool) {
 			return false
 		}
 	}
-}
-
-// fold returns all that a sitting has handed in, with one more gradient. The arithmetic is that of docs/coding.md.
-func (s *sitting) fold(g gradient) gradient {
-	if was := s.handedIn; was.weight > 0 && len(was.data) == len(g.data) {
-		mean := weightedMean([]weighted{{was.data, was.weight}, {g.data, g.weight}})
-		g = gradient{mean.data, mean.weight, cmp.Or(g.absurdity, was.absurdity)}
-	}
-	s.handedIn = gradient{bytes.Clone(g.data), g.weight, g.absurdity}
-	return g
 }
 
 // beat has a trainer that contributes say that it is alive.

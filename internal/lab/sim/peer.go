@@ -51,6 +51,7 @@ type peer struct {
 	startedAt      time.Duration
 	leaving        bool // its volunteer has stopped it
 	holding        *member.Result
+	lastHandIn     origin
 	said           string     // of its standing
 	advice         *pb.Advice // the last that a volunteer has heeded
 	disagreedAfter uint64     // the last step when it last heard of a disagreement of its own

@@ -347,12 +347,11 @@ func (t *trainer) noteHandIn(c *call, named allreduce.Contribution, g gradient, 
 	if t.doubted != 0 && t.doubted == t.model.number && c.model.at != nil {
 		w.judge.violate(nobodyWins, "%s hands in for step %d on a state that is in doubt", p.name, c.step)
 	}
-	if w.isPipelined() {
-		g = c.fold(g)
-	}
+	sum := p.fold(c, g, named.Weight)
+	g = sum.gradient
 	w.judge.handedIn(p, c.step, named, g.data)
 	w.judge.offered(p, c.step, named, g.absurdity, countsFrom)
-	w.judge.madeBy(p, c, named)
+	w.judge.madeBy(p, sum, named)
 	w.strikeAt(handingIn)
 }
 
