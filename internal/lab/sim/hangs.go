@@ -60,7 +60,8 @@ func (j *judge) checkHangs(report *pb.Report) {
 	}
 	isAwake := func(m *machine) bool { return m.habits.hungUntil <= w.now }
 	isHeld := j.stepClock != nil && slices.ContainsFunc(j.stepClock.held, func(s span) bool { return s.to > w.now })
-	if j.askedStep != step || isHeld || !slices.ContainsFunc(w.machines, isAwake) { // nobody waits for such a step
+	isUnmanned := !j.isOpen(step) && !w.hasTrainers(step)
+	if j.askedStep != step || isHeld || isUnmanned || !slices.ContainsFunc(w.machines, isAwake) { // nobody waits for such a step
 		j.askedStep, j.askedAt = step, w.now
 	}
 	if took, allowed := w.now-j.askedAt, microbatchesTake+w.hardEnd(); took > allowed {

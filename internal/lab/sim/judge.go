@@ -181,7 +181,7 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 		}
 		for i, seat := range slices.DeleteFunc(slices.Clone(was.Seats), (*pb.Seat).GetGuest) {
 			is := s.Seats[i]
-			mayBeRepaired := j.w.isPipelined() && (s.Attempt > was.Attempt || seat.Weight == 0)
+			mayBeRepaired := j.w.isPipelined() && (s.Attempt > was.Attempt || seat.Weight == 0 || seat.Drop != nil)
 			if s.Attempt < was.Attempt || (seat.HandIn != 0 && seat.HandIn != is.HandIn && !mayBeRepaired) || (s.Attempt == was.Attempt && (seat.Drop == nil) != (is.Drop == nil)) {
 				j.violate(recordKept, "attempt %d of step %d was recorded with %v, and attempt %d has %v", was.Attempt, s.Step, seat, s.Attempt, is)
 			}

@@ -142,7 +142,7 @@ func (j *judge) noteAccounts(by *term, work *pb.WorkReport) {
 // isWhole reports whether a conductor knows of contributions with all of a stage's microbatches.
 func (j *judge) isWhole(by *term, key stepKey) bool {
 	t := j.tries[key.step]
-	if t == nil || j.isVoid(t) {
+	if !j.isOpen(key.step) {
 		return false
 	}
 	lacking := j.w.visits(key.stage) * (int(j.w.settings.Pipeline.Microbatches) - len(t.skipped))
@@ -155,6 +155,9 @@ func (j *judge) isWhole(by *term, key stepKey) bool {
 	}
 	return lacking <= 0
 }
+
+// isOpen reports whether an entry has opened a step that is not decided.
+func (j *judge) isOpen(step uint64) bool { return j.tries[step] != nil && !j.isVoid(j.tries[step]) }
 
 // isVoid is true of a try that was open when the step before aborted.
 func (j *judge) isVoid(t *try) bool {
@@ -223,6 +226,7 @@ func (j *judge) checkFence(t *try, seat *place, fault pb.Fault) {
 	case w.liar != nil:
 	case fault == pb.Fault_FAULT_CONTRADICTION:
 		j.violate(countedOnce, "%s is fenced in step %d for a contradiction, though it is honest", m.name, t.key.Step)
+	case fault == pb.Fault_FAULT_FAILURE && m.script().ignoresRepeats: // it gives its sum up when a neighbour needs a pass again
 	case w.climate == hiccups && w.now > warmUp, w.climate != stormy && w.now > warmUp && j.isSpared(m, t.openedAt):
 		j.violate(nobodyLeft, "%s is fenced in step %d amid mere %s: %v", m.name, t.key.Step, w.climate, fault)
 	}
@@ -244,14 +248,13 @@ func (j *judge) checkAbort(receipts []*pb.Receipt) {
 			why = r.Aborted
 		}
 	}
-	t := j.tries[step]
-	switch isOpen := t != nil && !j.isVoid(t); {
+	switch {
 	case w.story == Churn:
 		j.violate(commits, "step %d is aborted (%s), though every stage has kept most of its workers: %s", step, cause, why)
 	case w.liar != nil:
 	case cause == "mismatch" && (w.rogue == nil || !w.rogue.badSteps[step]):
 		j.violate(commits, "step %d is aborted for its weights, which are all true: %s", step, why)
-	case cause == "no worker" && isOpen && j.hasWorkers(t):
+	case cause == "no worker" && j.isOpen(step) && j.hasWorkers(j.tries[step]):
 		j.violate(commits, "step %d is aborted, though every stage has a sound worker: %s", step, why)
 	}
 }

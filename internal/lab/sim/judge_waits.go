@@ -50,6 +50,8 @@ type stepClock struct {
 	// A stage may wait without end while none of its peers can go on from a state.
 	ableAt [mostStages]time.Duration
 	unable [mostStages][]span
+	// A step is not opened while some stage has no trainer. The check of progress sees that a plan mends that.
+	unmanned []span
 	held   []span // in which `status` said that some stage of a production run waits for more machines
 }
 
@@ -73,6 +75,9 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 		c = &stepClock{epoch: t.epoch, plan: plan.Version, step: step, askedAt: w.now}
 		j.stepClock = c
 	}
+	if !j.isOpen(step) && !w.hasTrainers(step) {
+		c.unmanned = []span{{c.askedAt, w.now}}
+	}
 	if report.Step != step || report.Plan != plan.Version || !canGoOn(report) {
 		return
 	}
@@ -90,10 +95,28 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 		return
 	}
 	// Microbatches have no deadline, and take as long as the links need. They wait for a stage that has no state.
-	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], c.held, j.throttles, j.workIn(step, step), []span{j.stalls[key]})
+	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], c.held, c.unmanned, j.throttles, j.workIn(step, step), []span{j.stalls[key]})
 	if led := (span{c.askedAt, w.now}).outside(excuses); led > allowed {
 		j.violate(hardEnds, "stage %d holds step %d up %v after a trainer asked for microbatches, which still go on; the limit is %v", key.stage, step, led, allowed)
 	}
+}
+
+// hasTrainers reports whether each stage has one that runs, has the stage's state, and would take a step's microbatches.
+func (w *world) hasTrainers(step uint64) bool {
+	for stage := range w.settings.Stages {
+		isThere := func(id uint64) bool {
+			p := w.running(id)
+			if p == nil || p.leaving || w.now < max(p.habits.hungUntil, p.habits.absentUntil, p.habits.weightlessUntil, p.pausedUntil) {
+				return false
+			}
+			at := p.trainer.model.at
+			return !w.hasState() || at != nil && at.Stage == stage && at.Step+1 == step
+		}
+		if !slices.ContainsFunc(w.ledger.placed(int(stage), step), isThere) {
+			return false
+		}
+	}
+	return true
 }
 
 // canGoOn reports whether a peer has a state of its stage, or needs none.
