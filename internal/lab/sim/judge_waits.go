@@ -52,7 +52,7 @@ type stepClock struct {
 	unable [mostStages][]span
 	// A step is not opened while some stage has no trainer. The check of progress sees that a plan mends that.
 	unmanned []span
-	held   []span // in which `status` said that some stage of a production run waits for more machines
+	held     []span // in which `status` said that some stage of a production run waits for more machines
 }
 
 // asksFor reports whether a trainer is there for a step's microbatches, or waits for their end.
