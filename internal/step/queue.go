@@ -136,7 +136,7 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 	assert.That(entry.Number == q.version+1, "entries come in order, and each once")
 	q.version, q.proposal = entry.Number, nil
 	for _, r := range entry.Records {
-		if r.Entry == entry.Number {
+		if r.Entry == entry.Number && r.Step > q.decided { // a ledger that has been given lost receipts back is beyond its entries
 			assert.That(r.Step == q.decided+uint64(len(q.open))+1, "steps open in order")
 			q.waiting.beginComputing(r.Key, r.Shape)
 			q.open, q.waiting = append(q.open, q.waiting), &Step{}

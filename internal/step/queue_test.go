@@ -238,6 +238,10 @@ func TestTheNeededEntriesGiveTheNextLeaderTheOpenSteps(t *testing.T) {
 	check(2, 0)
 	b.Cancel(Abort{Cause: Cancelled}) // a step that was never opened
 	check(3, 0)
+	recovered := New(b.config, 5, 1)
+	if recovered.Stored(b.ledger[0]); len(recovered.open) > 0 {
+		t.Error("a step that has its receipt is open again")
+	}
 }
 
 func TestAReserveWorksOnlyIfNobodyElseCan(t *testing.T) {
