@@ -98,7 +98,7 @@ func TestWhatBreaksARuleEndsAtTheDoor(t *testing.T) {
 		"a long list":       {&pb.Report{Sought: make([]uint64, 1000)}, &pb.Report{Sought: make([]uint64, 64)}},
 		"a long text":       {&pb.Report{Refusal: strings.Repeat("€", 2000)}, &pb.Report{Refusal: strings.Repeat("€", 4096/3)}},
 		"a loss of NaN":     {&pb.Report{HandIn: &pb.HandIn{Loss: &nan}}, &pb.Report{HandIn: &pb.HandIn{}}},
-		"impossible rates":  {&pb.Report{Shift: &pb.Shift{ComputeS: -1, Load: &pb.Load{Rate: nan, Down: float32(math.Inf(1))}}}, &pb.Report{Shift: &pb.Shift{Load: &pb.Load{}}}},
+		"impossible rates":  {&pb.Report{Work: &pb.WorkReport{ComputeS: -1, Rate: nan, Link: float32(math.Inf(1))}}, &pb.Report{Work: &pb.WorkReport{}}},
 		"what is judged":    {judged, judged},
 		"what is sealed":    {sealed, sealed},
 	} {
