@@ -234,3 +234,11 @@ func TestAMachineRestsIfItsCapLeavesNoRoomForAStep(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTrainerIsInterruptedOnlyOnceItsStepIsFinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(func(ctx context.Context) error { <-ctx.Done(); return nil })
+		m.Finish = func() { time.Sleep(5 * time.Second) }
+		m.want(t, time.Minute, "trains 0s", "left 1m5s")
+	})
+}

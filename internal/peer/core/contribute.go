@@ -310,7 +310,7 @@ func (c *Call) stale() error {
 
 // checkStage refuses a hand-in that was computed for another stage than the one that has its step for this peer.
 func (c *Call) checkStage(stage uint32) error {
-	if at := c.Basis(); !(c.HandsIn() || c.followsTasks()) || at == nil || at.Stage == stage {
+	if at := c.Basis(); (!c.HandsIn() && !c.followsTasks()) || at == nil || at.Stage == stage {
 		return nil
 	}
 	return movedTo(stage, "this peer has been moved to")

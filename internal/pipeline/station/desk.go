@@ -183,11 +183,14 @@ func (d *Sitting) withdraw() {
 // review voids a sitting whose step has another seat for the peer. One whose seat has only ended waits for the step's outcome.
 func (d *Sitting) review() {
 	switch a := d.station.At(d.step); {
-	case d.seat == 0 || a == nil:
-	case d.fault == "" && (message.ToKey(a.Key) != d.key || (a.Seat != 0 && int(a.Seat) != d.seat)):
+	case d.seat == 0:
+	case d.fault == "" && a != nil && (message.ToKey(a.Key) != d.key || (a.Seat != 0 && int(a.Seat) != d.seat)):
 		d.void(anew)
 	case d.fault != "" || d.hasRisen:
 		d.withdraw()
+	case !d.station.worker.Works(d.key, d.seat):
+		tasks := &d.station.trainer.tasks
+		*tasks, d.inbox = slices.DeleteFunc(*tasks, func(task *given) bool { return slices.Contains(d.inbox, task) }), nil
 	}
 }
 

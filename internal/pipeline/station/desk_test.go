@@ -62,9 +62,10 @@ func TestThePeersOwnPauseIsNotHeldAgainstAnybody(t *testing.T) {
 	w := newSwarm(t, line, 1)
 	w.finish()
 	w.untilCounted(w.nodes[1])
+	before := w.nodes[1].Report(w.now).Rate
 	w.now = w.now.Add(time.Minute)
-	for _, n := range w.nodes {
-		n.Tick(w.now)
+	if after := w.nodes[1].Report(w.now).Rate; after < 0.9*before {
+		t.Errorf("its rate falls from %v to %v", before, after)
 	}
 	w.finish()
 	w.wantFences()
@@ -191,6 +192,9 @@ func TestNoParcelLeavesUnderAnOlderPlanThanThePeerHasAcknowledged(t *testing.T) 
 		w.tick()
 	}
 	w.plan++
+	for _, n := range w.nodes {
+		n.Steer(w.now, 1, nil)
+	}
 	w.tamper = func(_ uint64, f *wire.Frame) bool {
 		t.Errorf("a frame of kind %d leaves", f.Kind)
 		return false
@@ -252,5 +256,54 @@ func TestOnlyATrainerThatHasBeenQuickIsTriedAgain(t *testing.T) {
 		if (tries > 0) != (trial == time.Second) || tries > 7 {
 			t.Errorf("after a trial of %v it is tried %d times in 100 steps", trial, tries)
 		}
+	}
+}
+
+func TestARateFollowsASlowdownButNoHiccupOrWarmUp(t *testing.T) {
+	const usualS = 0.03
+	var s speed
+	work := func(microbatches int, eachS float64) float64 {
+		for range microbatches {
+			s.time(Forward, eachS/3)
+			s.time(Backward, eachS*2/3)
+		}
+		return s.timedS() / usualS
+	}
+	work(1, 20)
+	if times := work(50, usualS); times > 1.01 || s.steadyS > 1.01*usualS {
+		t.Errorf("after a warm-up it seems %.2f times slower, and %v s in the long run", times, s.steadyS)
+	}
+	if times := work(1, 30*usualS); times > 1.3 {
+		t.Errorf("after a hiccup it seems %.2f times slower", times)
+	}
+	if times := work(20, 10*usualS); times < 5 {
+		t.Errorf("after 6 s at a tenth of its speed it seems %.2f times slower", times)
+	}
+	if times := work(200, usualS); times > 1.3 {
+		t.Errorf("6 s after that it seems %.2f times slower", times)
+	}
+}
+
+func TestATrainerThatIsOutOfMemoryCostsNoMicrobatchAndAsksForFew(t *testing.T) {
+	w := newSwarm(t, step.Shape{Stages: 3, Microbatches: 64}, 2)
+	full, sound := w.nodes[2], w.nodes[3]
+	full.answer = func(_ *Task, a *Answer) { a.IsLeftOut = true }
+	w.finish()
+	counted := 0
+	for _, c := range w.delivered[firstKey][1] {
+		counted += c.Cells.CountWithout()
+	}
+	if own, others := full.Report(w.now).Rate, sound.Report(w.now).Rate; counted != 64 || own > others/5 {
+		t.Errorf("the stage has counted %d microbatches, and its rates are %v and %v", counted, own, others)
+	}
+}
+
+func TestNoTaskIsGivenOnceItsStepIsOver(t *testing.T) {
+	w, s, order := alone(t)
+	d := s.Sit(w.now, 1, Sitter{})
+	s.Steer(w.now, 1, order)
+	w.decided++
+	if s.Steer(w.now, 1, nil); d.Task() != nil || len(s.trainer.tasks) > 0 {
+		t.Error("it has one")
 	}
 }

@@ -13,6 +13,7 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 	if s.order == nil && len(s.sittings) == 0 && s.trainer.steadyS == 0 && !s.trainer.isIdle {
 		return nil
 	}
+	s.excusePause(now)
 	account := s.worker.Report()
 	for i := range account.Steps {
 		account.Steps[i].Queued += s.queued(account.Steps[i].Key)
@@ -31,7 +32,7 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 	report.ComputeS, report.Link = float32(s.trainer.steadyS), float32(s.access.link())
 	if computeS := s.trainer.computeS(now); computeS > 0 {
 		rate, _ := s.capacity(computeS)
-		report.Rate = float32(rate)
+		report.Rate = float32(rate * (1 - s.trainer.failing))
 	}
 	return report
 }

@@ -108,6 +108,7 @@ func (s *Station) isOver(a *pb.Assignment) bool {
 }
 
 func (s *Station) obey(now time.Time, old *pb.WorkOrder) (isNew bool) {
+	s.excusePause(now) // there are no ticks between steps
 	order := message.ToOrder(s.order, s.self.Peer)
 	s.worker.Window = max(1, int(s.order.Window))
 	s.worker.Obey(order)
@@ -154,12 +155,22 @@ func (s *Station) Lost(now time.Time, hop uint64) {
 
 // Tick lets time pass.
 func (s *Station) Tick(now time.Time) {
-	const longestTick = 5 * TickEvery // the peer's own pause is nobody's fault
-	passed := min(now.Sub(s.tickedAt), longestTick)
+	s.excusePause(now)
+	passed := now.Sub(s.tickedAt)
 	s.tickedAt = now
 	s.watchTrainer(passed)
 	s.tick(now, passed)
 	s.settle(now)
+}
+
+// excusePause sees that the peer's own pause is held against neither its trainer nor its neighbours.
+func (s *Station) excusePause(now time.Time) {
+	const longestTick = 5 * TickEvery
+	if now.Sub(s.tickedAt) <= longestTick {
+		return
+	}
+	s.tickedAt = now.Add(-TickEvery)
+	s.trainer.busyAt, s.trainer.isUntimed = now, len(s.trainer.tasks) > 0
 }
 
 // Leave is a goodbye. The peer takes no more microbatches, and its trainer is asked for what it has.

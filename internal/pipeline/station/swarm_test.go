@@ -24,7 +24,7 @@ const (
 
 // A swarm is some stations under a real queue, with made-up trainers, links and rounds. It is their member, and the queue's world.
 type swarm struct {
-	t     *testing.T
+	t     testing.TB
 	now   time.Time
 	shape step.Shape
 	queue *step.Queue
@@ -70,7 +70,7 @@ type node struct {
 	answer func(*Task, *Answer)
 }
 
-func newSwarm(t *testing.T, shape step.Shape, each int) *swarm {
+func newSwarm(t testing.TB, shape step.Shape, each int) *swarm {
 	w := &swarm{
 		t: t, now: time.Unix(1e9, 0), shape: shape, plan: 1, latency: 2 * instant, delivered: map[step.Key][][]step.Contribution{},
 		queue: step.New(step.Config{Depth: 1, Patience: time.Minute}, 0, 1),
@@ -129,7 +129,7 @@ func (w *swarm) finish() time.Duration {
 	w.t.Helper()
 	began := w.now
 	for last := w.decided; w.decided == last; w.tick() {
-		if w.now.Sub(began) > 2*time.Minute {
+		if w.now.Sub(began) > 10*time.Minute {
 			w.t.Fatalf("step %d does not end", last+1)
 		}
 	}
@@ -176,9 +176,11 @@ func (w *swarm) station(id uint64) *Station {
 	return nil
 }
 
+// lead exchanges reports and orders at a beat, and at once when there is news.
 func (w *swarm) lead() {
+	isBeat := w.now.UnixNano()%int64(250*time.Millisecond) == 0
 	for _, n := range w.nodes {
-		if !n.isDead {
+		if hasNews := n.News(); !n.isDead && (hasNews || isBeat) {
 			w.queue.Hear(message.ToReport(n.Report(w.now), n.self, func(step.Key) int { return w.shape.Width(n.stage) }))
 		}
 	}
@@ -194,8 +196,11 @@ func (w *swarm) lead() {
 		}
 		w.decided += uint64(len(w.queue.Stored(entry)))
 	}
+	news := w.queue.News()
 	for _, n := range w.nodes {
-		n.Steer(w.now, 1, w.order(n))
+		if isBeat || slices.Contains(news, n.self) {
+			n.Steer(w.now, 1, w.order(n))
+		}
 	}
 }
 

@@ -98,6 +98,8 @@ func (d *Sitting) Done(now time.Time, answer Answer) {
 	if i < 0 {
 		return
 	}
+	s.excusePause(now)
+	defer s.settle(now)
 	task := s.trainer.takeBack(now, i, answer)
 	if len(task.Data) > 0 {
 		if sighting := s.sightings.of(task.Entry, task.Sender, task.pass == Backward); sighting != nil {
@@ -119,7 +121,6 @@ func (d *Sitting) Done(now time.Time, answer Answer) {
 	if s.worker.Done(task.Task, answer.Result); answer.IsRefused {
 		d.void(refused)
 	}
-	s.settle(now)
 }
 
 func (d *Sitting) count(task *given, answer Answer, isVoid bool) {

@@ -151,7 +151,9 @@ func (s *sheet) dropPass(c *cell) {
 		s.worker.chores = append(s.worker.chores, s.task(Forget, c))
 		s.endTrip(c)
 	}
-	s.ready = slices.DeleteFunc(s.ready, func(other *cell) bool { return other == c })
+	if c.phase == hasInput || c.phase == hasGradient {
+		s.ready = slices.DeleteFunc(s.ready, func(other *cell) bool { return other == c })
+	}
 	c.phase, c.input, c.data, c.hasAsked = idle, Trace{}, nil, false
 }
 

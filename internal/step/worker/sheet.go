@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/step"
@@ -28,6 +29,9 @@ type sheet struct {
 }
 
 func (s *sheet) follow(a step.Assignment) {
+	if reflect.DeepEqual(a, s.Assignment) { // most orders are repeats, and the rest takes a while for each cell
+		return
+	}
 	if a.Granted != s.Granted {
 		s.yielded, s.leftOut, s.rejected = nil, nil, nil
 	}
