@@ -293,3 +293,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A key for code](621-a-key-for-code.md)
 - [A computer counts once](622-one-computer-counts-once.md)
 - [Steps that were computed on wrong weights](623-steps-on-wrong-weights.md)
+- [Witnesses give the ledger back](690-witnesses-give-back.md)

@@ -23,6 +23,9 @@ type coordinatorCommand struct {
 	// so there is no figure for its gain. Give it once, and only when they are gone for good (journal/06-the-ledger.md,
 	// journal/bugs/lone-old-disk-carries-on.md).
 	Force bool `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts. It holds for one start."`
+	// Off by default, as the disks that are waited for may have steps which no witness has. Give it before --force is thought of
+	// (journal/690-witnesses-give-back.md). There is no gain to measure.
+	Recover bool `help:"After an outage, start from a bare majority's disks as --force does, but give nothing up: 'swarmweave recover' then takes back what the peers have seen. It holds for one start."`
 	// Off by default, as an old disk would then decide steps again until a witness returns. It ends a wait that has no other end,
 	// so there is no figure for its gain. Give it when you know that no disk was put back (journal/307-words-that-hold-once.md).
 	UpToDate  bool    `help:"Say that this folder is the newest, so that it waits for no peer or coordinator that is gone. A peer that has seen more still stops the run. It holds for one start."`
@@ -73,7 +76,8 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 }
 
 func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
-	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, UpToDate: c.UpToDate, MemoryDir: coordinator.MemoryDir, Log: log}
+	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, MemoryDir: coordinator.MemoryDir, Log: log}
+	config.Force, config.Recover, config.UpToDate = c.Force, c.Recover, c.UpToDate
 	config.RelayRate = float64(c.RelayMbit) * 1e6 / 8
 	unlock, err := ledger.LockFolder(config)
 	if err != nil {

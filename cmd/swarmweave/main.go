@@ -54,6 +54,7 @@ type commands struct {
 	Reinstate     reinstateCommand     `cmd:"" help:"Let a peer back in that was suspended for its conduct."`
 	Retire        retireCommand        `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup        backupCommand        `cmd:"" help:"Save a run's ledger and keys to a file."`
+	Recover       recoverCommand       `cmd:"" help:"Take back from the peers and archives what an out-of-date ledger has lost."`
 	Restore       restoreCommand       `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`
 	Completion    completionCommand    `cmd:"" help:"Print what makes a shell complete commands and flags."`
 }

@@ -23,6 +23,9 @@ type restoreCommand struct {
 	Trial bool `xor:"terms" help:"Only try the backup out, as a trial under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
 	// Off by default, as a stored run keeps its terms (journal/540-a-runs-terms.md). There is no gain to measure.
 	Production bool `xor:"terms" help:"Put the run into production, with --coordinators. The default is: the backup's terms."`
+	// Off by default, as a restore may be meant to go back, and that of earlier releases does. Turn it on whenever the coordinators'
+	// disks are lost (journal/690-witnesses-give-back.md). There is no gain to measure.
+	Recover bool `xor:"terms" help:"Give up no step: once the peers and archives have called, 'swarmweave recover' takes back those since the backup."`
 	// Off by default, as a spent invite would have its uses back. Turn it on when the run was stopped before the backup,
 	// so that nobody needs a new invite (journal/620-invites-that-last.md).
 	KeepInvites bool `env:"-" help:"Nobody has enrolled since the backup, so invites with few --uses stay good."`
@@ -48,9 +51,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	if !c.Yes {
 		return errors.New("nothing was restored, as the run would lose every step since the backup, even if it goes on elsewhere. " +
-			"To try the backup out, add --trial. To give the live ledger up, stop its coordinators, and add --yes")
+			"To try the backup out, add --trial. To give the live ledger up, stop its coordinators, and add --yes. With --recover too, the peers give those steps back")
 	}
-	err := ledger.Restoration{Production: c.Production, KeepInvites: c.KeepInvites}.Restore(c.File, c.Dir, c.Address, c.Coordinators)
+	err := ledger.Restoration{Production: c.Production, KeepInvites: c.KeepInvites, Recover: c.Recover}.Restore(c.File, c.Dir, c.Address, c.Coordinators)
 	if err == nil && !c.KeepInvites {
 		fmt.Fprintln(os.Stderr, "Invites with a lower --uses than the default enrol nobody more, as they may have been spent since the backup. "+
 			"Print new ones, or if nobody has enrolled since, restore with --keep-invites.")
@@ -60,6 +63,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			"and join any others again with --join: a run of three serves once all are there. If it began with `init --weights`,\n"+
 			"see that this folder has first-weights.safetensors: a backup has it if its coordinator had.\n"+
 			"Starting it gives up the old ledger. To try the backup out instead, restore it again with --trial.\n", c.Dir)
+	}
+	if err == nil && c.Recover {
+		fmt.Fprintf(os.Stderr, "Once it says that the ledger is out of date:\n  swarmweave recover --dir %s\n", c.Dir)
 	}
 	return err
 }

@@ -51,6 +51,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	routes.Handle("GET /contributions", c.unlessOld(asJSON(c.contributions)))
 	routes.Handle("GET "+CheckpointsPath, c.unlessOld(asJSON(c.checkpoints)))
 	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
+	routes.HandleFunc("POST "+RecoverPath, c.serveRecovery)
 	c.mountCode(routes)
 	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}

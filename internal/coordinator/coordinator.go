@@ -45,6 +45,8 @@ type Coordinator struct {
 	traced      traced
 	credence    credence
 	memo        memo
+	inventory   inventory
+	returns     returns
 	rollCall    rollCall
 	watchdog    watchdog.Watchdog
 	watcher     *watcher
@@ -74,7 +76,7 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 				err = nil // opening it again mends that
 			}
 			l.Close()
-			config.Force, config.UpToDate = false, false
+			config = withoutWord(config)
 		}
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			if time.Since(warnedAt) > time.Minute {
@@ -101,7 +103,7 @@ func serveEachEra(ctx context.Context, l *ledger.Ledger, config ledger.Config, c
 			return err
 		}
 		config.Log.Info("calling the roll", "why", ledger.ErrEraOver)
-		config.Force, config.UpToDate = false, false
+		config = withoutWord(config)
 	}
 }
 

@@ -81,6 +81,13 @@ func readMemo(path string) *pb.Dossier {
 	return found
 }
 
+// show returns its testimonies, of which any may be nil.
+func (m *memo) show() []*pb.Testimony {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return append(slices.Clone(m.kept.Steps), m.kept.Plan, m.kept.Deal)
+}
+
 // note must come before a peer is given the testimony.
 func (m *memo) note(t *pb.Testimony) {
 	if m.path == "" {

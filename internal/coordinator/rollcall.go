@@ -161,7 +161,7 @@ func isClosed(channel <-chan struct{}) bool {
 func (c *Coordinator) speaksFor(config ledger.Config, lastEpoch uint64) []string {
 	isJustRestored := lastEpoch == c.credence.record.Load().GetPardonedBelow()
 	switch {
-	case wordOf(config) != "":
+	case config.Force || config.UpToDate:
 		return c.ledger.Coordinators()
 	case (c.memo.isWhole || isJustRestored) && !c.ledger.IsStale(): // Otherwise another machine may have had its address.
 		c.beginMemo()
@@ -207,33 +207,52 @@ func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledge
 	if err != nil {
 		return err
 	}
-	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
-	r.roll.isCopy, r.roll.isVouchedFor, r.lastEpoch = c.ledger.IsCopy(), config.UpToDate, math.MaxUint64
-	latest, err := c.ledger.ControlsAtHand(ctx)
+	last, err := c.lastReceipts(ctx)
 	if err != nil {
 		return err
 	}
-	if controls.IsProduction(c.ledger.Settings(), latest) {
-		r.roll.absentArchives = slices.Clone(c.credence.record.Load().GetArchives())
+	if r.roll, err = c.rollOf(ctx, plan, last); err != nil {
+		return err
 	}
+	r.roll.isCopy, r.roll.isVouchedFor, r.lastEpoch, r.glance.NewestPlan = c.ledger.IsCopy(), config.UpToDate, math.MaxUint64, plan.GetVersion()
 	if c.ledger.Voters() == 1 {
 		r.lastEpoch = lastEpoch
 	}
-	planned := map[int][]identity.ID{}
-	for id, stage := range plan.StagesByPeer() {
-		planned[stage] = append(planned[stage], id)
-	}
 	for stage, shown := range r.glance.Stages {
-		last, err := c.ledger.LastReceipt(ctx, uint32(stage))
-		if err != nil && !errors.Is(err, records.ErrUndecided) {
-			return err
-		}
-		r.roll.addStage(planned[stage], last)
-		if shown.Step = last.GetStep() + 1; last.GetStateful() || last.GetSketched() {
+		if shown.Step = last[stage].GetStep() + 1; last[stage].GetStateful() || last[stage].GetSketched() {
 			r.glance.Archive = &pb.ArchiveGlance{} // There is a state, and no archive is known to have it.
 		}
 	}
 	return nil
+}
+
+// lastReceipts has each stage's, or nil.
+func (c *Coordinator) lastReceipts(ctx context.Context) (last []*pb.Receipt, _ error) {
+	for stage := range c.ledger.Settings().Stages {
+		receipt, err := c.ledger.LastReceipt(ctx, stage)
+		if err != nil && !errors.Is(err, records.ErrUndecided) {
+			return nil, err
+		}
+		last = append(last, receipt)
+	}
+	return last, nil
+}
+
+// rollOf lists who would know of a later step than the ledger's last.
+func (c *Coordinator) rollOf(ctx context.Context, newest *pb.Plan, last []*pb.Receipt) (roll, error) {
+	r := newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(newest.StagesByPeer())), c.isRevoked))
+	latest, err := c.ledger.ControlsAtHand(ctx)
+	if controls.IsProduction(c.ledger.Settings(), latest) {
+		r.absentArchives = slices.Clone(c.credence.record.Load().GetArchives())
+	}
+	planned := map[int][]identity.ID{}
+	for id, stage := range newest.StagesByPeer() {
+		planned[stage] = append(planned[stage], id)
+	}
+	for stage, receipt := range last {
+		r.addStage(planned[stage], receipt)
+	}
+	return r, err
 }
 
 // callTheRoll returns when the roll call is over, or ctx ends.
@@ -296,7 +315,8 @@ func (r *rollCall) whyWaiting() string {
 		what = "The ledger's files are a copy, or were left behind by one"
 	}
 	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s. Start them, or start the coordinator on the folder that it last ran on. "+
-		"If it is this one, start each coordinator once with --up-to-date. If a newer one is gone for good, start it once with --force, which gives up all that this lacks.",
+		"If it is this one, start each coordinator once with --up-to-date. If a newer one is gone for good, start them, and `swarmweave recover` "+
+		"takes back what they have. Only if they are gone too, start it once with --force, which gives up all that this lacks.",
 		what, r.roll.describeAwaited())
 }
 

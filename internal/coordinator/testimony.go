@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -21,7 +22,7 @@ import (
 
 // A disk cannot prove that it is fresh, but the peers can prove that it is not. They keep the newest of what they have
 // been told under a coordinator's seal, and show it. A ledger that lacks any of that is old. It then records so, and
-// no coordinator decides or answers from it until the organiser pardons the loss.
+// no coordinator decides or answers from it until the organiser recovers what it lacks, or pardons the loss.
 
 var errOldLedger = status.Error(codes.Unavailable, "the coordinators' ledger is older than what their peers have seen, and waits for the organiser")
 
@@ -71,6 +72,8 @@ func (c *Coordinator) readCredence(ctx context.Context) error {
 	}
 	if before := c.credence.record.Swap(record); record.Lacks != nil && before.GetLacks() == nil {
 		c.log.Error(whyOld(record.Lacks))
+	} else if record.Lacks == nil && before.GetLacks() != nil {
+		c.returns.forget()
 	}
 	return nil
 }
@@ -93,14 +96,19 @@ func (c *Coordinator) outOfDate() string {
 }
 
 func whyOld(lacks *pb.Testimony) string {
+	return fmt.Sprintf("The ledger is out of date, so nothing is decided: it lacks %s, which it once had. Start the coordinator "+
+		"on its newest folder. If that is gone for good, `swarmweave recover` takes back what the peers and archives have kept. "+
+		"Only for what they have not, start it once with --force, which gives up all that this ledger lacks.", describe(lacks))
+}
+
+func describe(lacks *pb.Testimony) string {
 	what := fmt.Sprintf("plan %d and %d revocations", lacks.Plan, lacks.Revoked)
 	if mark := lacks.Mark; mark != nil {
 		what = fmt.Sprintf("step %d of stage %d", mark.Step, mark.Stage)
 	} else if lacks.Dealt > 0 {
 		what = fmt.Sprintf("a deal of samples up to number %d", lacks.Dealt)
 	}
-	return fmt.Sprintf("The ledger is out of date, so nothing is decided: it lacks %s, which it once had. Start the coordinator "+
-		"on its newest folder. If that is gone for good, start it once with --force, which gives up all that this ledger lacks.", what)
+	return what
 }
 
 // sealOf begins with a word of its own, so that no other seal can pass for it.
@@ -134,11 +142,21 @@ func (c *Coordinator) deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 	return &pb.Dealt{End: end, Testimony: c.testify(&pb.Testimony{Epoch: epoch, Dealt: dealt.End})}, nil
 }
 
-// sealReceipt marks a stored receipt, unless it has a mark.
+// sealReceipt makes a stored receipt a testimony, and gives it a proof, unless it has them. It must not change afterwards.
 func (c *Coordinator) sealReceipt(receipt *pb.Receipt) {
-	if receipt != nil && receipt.Seal == nil {
-		receipt.Seal = c.testify(receipt.Testimony()).Seal
+	if receipt == nil || receipt.Proof != nil && receipt.Proof.IsOfExcerpt == (receipt.Whole != nil) {
+		return
 	}
+	receipt.Seal = c.testify(receipt.Testimony()).Seal
+	dealt, controls := c.ledger.Progress()
+	receipt.Proof = &pb.Proof{Dealt: dealt, ControlsVersion: controls.GetVersion(), IsOfExcerpt: receipt.Whole != nil}
+	receipt.Proof.Seal = c.sealOfReceipt(receipt)
+}
+
+// sealOfReceipt is for one whose proof has no seal. A release that encodes it otherwise takes it for a forgery.
+func (c *Coordinator) sealOfReceipt(receipt *pb.Receipt) []byte {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte("\x00receipt"), receipt) // it has been stored
+	return c.authority.Seal(encoded)
 }
 
 // atMost cuts a list to what an honest peer may have: a step of each stage, a deal, a plan and a term.

@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 )
 
 // Volunteers come and go, so no set of them is sure to have seen what an old ledger lacks. An archive stays. So the ledger
@@ -12,10 +12,10 @@ import (
 
 // witnesses are a term's archives, and what they are to testify to.
 type witnesses struct {
-	// told has, for each archive, the line on which it was sent lastSteps, or nil.
+	// told has, for each archive, the line on which it has been sent all but the fresh steps, or nil.
 	told map[uint64]*session
-	// lastSteps has one of each stage that has any. Orders share it, so it is replaced, and never changed.
-	lastSteps []*pb.Testimony
+	// lastSteps has one of each stage that has any. Orders share these lists, so they are replaced, and never changed.
+	lastSteps, fresh []*pb.Receipt
 }
 
 // enlist takes an archive that the conductor hears. The coordinator's lock must be held.
@@ -31,12 +31,9 @@ func (c *Coordinator) enlist(t *term, id uint64) {
 func (c *Coordinator) noteSteps(w *witnesses, receipts []*pb.Receipt) {
 	for _, receipt := range receipts {
 		if receipt != nil {
-			others := slices.DeleteFunc(slices.Clone(w.lastSteps), func(t *pb.Testimony) bool { return t.Mark.Stage == receipt.Stage })
-			w.lastSteps = append(others, c.testify(receipt.Testimony()))
+			c.sealReceipt(receipt)
+			w.lastSteps, w.fresh = control.WithLastSteps(w.lastSteps, []*pb.Receipt{receipt}), append(w.fresh, receipt)
 		}
-	}
-	for id := range w.told {
-		w.told[id] = nil
 	}
 }
 
@@ -44,9 +41,12 @@ func (c *Coordinator) noteSteps(w *witnesses, receipts []*pb.Receipt) {
 // so they replace no testimony that could show the ledger to be old.
 func (w *witnesses) tell(routes map[uint64]route) {
 	for id, told := range w.told {
-		if line := routes[id].session; line != nil && line != told {
+		line := routes[id].session
+		if w.told[id] = line; line != nil && line != told {
 			line.send(&pb.Order{LastSteps: w.lastSteps})
-			w.told[id] = line
+		} else if line != nil && len(w.fresh) > 0 {
+			line.send(&pb.Order{LastSteps: w.fresh})
 		}
 	}
+	w.fresh = nil
 }

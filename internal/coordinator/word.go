@@ -12,7 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 )
 
-// --force and --up-to-date are the organiser's word for one outage. A service's variable is there at every start,
+// --force, --recover and --up-to-date are the organiser's word for one outage. A service's variable is there at every start,
 // so a file notes that the word has been used, until a start without it.
 const usedWordFile = "used-word"
 
@@ -20,10 +20,17 @@ func wordOf(config ledger.Config) string {
 	switch {
 	case config.Force:
 		return "--force"
+	case config.Recover:
+		return "--recover"
 	case config.UpToDate:
 		return "--up-to-date"
 	}
 	return ""
+}
+
+func withoutWord(config ledger.Config) ledger.Config {
+	config.Force, config.Recover, config.UpToDate = false, false, false
+	return config
 }
 
 func withoutUsedWord(config ledger.Config) ledger.Config {
@@ -33,7 +40,7 @@ func withoutUsedWord(config ledger.Config) ledger.Config {
 	} else if string(used) == word {
 		config.Log.Error(word+" holds for one start, and was used at the last, so it is ignored: take it out of the command or its variables. "+
 			"If you mean it anew, delete this file, and start again", "file", path)
-		config.Force, config.UpToDate = false, false
+		config = withoutWord(config)
 	}
 	return config
 }

@@ -139,10 +139,10 @@ func checkEnough(voters map[string]types.ID, reports map[string]report, given wo
 		return nil
 	case len(silent) == 0:
 		return fmt.Errorf("%d of %d disks are empty, damaged or out of date, or their files are copies, so receipts may be lost: bring back "+
-			"their folders, or accept that and restart the coordinators with --force", exposed, count)
+			"their folders, or restart the coordinators with --recover, for the peers to give them back, or else with --force", exposed, count)
 	case given == vouched:
 		return fmt.Errorf("%d of the disks that answer are empty, damaged or out of date, so receipts may be only on the others: start %v; "+
-			"if they are gone for good, accept that and restart the rest with --force", exposed, silent)
+			"if they are gone for good, restart the rest with --recover, for the peers to give them back, or else with --force", exposed, silent)
 	}
 	return fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+
 		"they are gone for good and no disk was rolled back, restart the rest with --up-to-date", enough, count, silent)

@@ -42,9 +42,9 @@ func InitAs(authority *identity.Authority, handovers identity.Handovers, dir, ad
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
-func (f *folder) refound(database io.Reader, coordinators uint32, adapt adaptation) error {
+func (f *folder) refound(database io.Reader, coordinators uint32, recovers bool, adapt adaptation) error {
 	return f.found(database, func(d records.Database) (generation uint64, err error) {
-		generation, f.restoredFrom, err = records.Refound(d, coordinators, uint64(max(0, time.Now().UnixMilli())))
+		generation, f.restoredFrom, err = records.Refound(d, coordinators, recovers, uint64(max(0, time.Now().UnixMilli())))
 		if generation > lastGeneration {
 			err = errors.New("this machine's clock is far in the future: set it")
 		}

@@ -37,6 +37,8 @@ type Config struct {
 	Force bool
 	// UpToDate trusts them too, but gives up nothing that a peer can show.
 	UpToDate bool
+	// Recover starts from the same disks as Force does, but gives nothing up, and waits for witnesses.
+	Recover bool
 	// MemoryDir is where a coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
 	MemoryDir string
 	// RelayRate is the most that the coordinator passes on between peers, in bytes a second.
@@ -84,7 +86,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		return nil, err
 	}
 	replica.isVouchedFor = config.UpToDate
-	server, err := replica.rejoin(ctx, config.Force)
+	server, err := replica.rejoin(ctx, config.Force || config.Recover)
 	if err != nil {
 		replica.close()
 		return nil, err

@@ -31,11 +31,13 @@ type Restoration struct {
 	Production bool
 	// KeepInvites is the organiser's word that nobody has enrolled since the backup.
 	KeepInvites bool
+	// Recover gives nothing up, so that witnesses can give back what came after the backup.
+	Recover bool
 }
 
 // Restore is the package's, with these choices.
 func (r Restoration) Restore(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, func(_ *folder, d records.Database) error {
+	return r.restore(path, dir, address, coordinators, func(_ *folder, d records.Database) error {
 		if !r.KeepInvites {
 			records.EndCountedInvites(d, time.Now())
 		}
@@ -49,7 +51,7 @@ func (r Restoration) Restore(path, dir, address string, coordinators uint32) err
 // RestoreTrial is Restore under a new key. So it makes a trial of its own, which the backup's peers and coordinators
 // can neither reach nor be reached by.
 func RestoreTrial(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, func(f *folder, d records.Database) error {
+	return Restoration{}.restore(path, dir, address, coordinators, func(f *folder, d records.Database) error {
 		handovers, err := records.ReadHandovers(d)
 		signer := handovers.Claim(f.authority.Pin())
 		f.authority, f.former = identity.NewAuthority(), nil
@@ -99,7 +101,7 @@ func LiveCoordinators(ctx context.Context, path string) []string {
 // An adaptation changes a restored run before its folder is saved.
 type adaptation func(*folder, records.Database) error
 
-func restore(path, dir, address string, coordinators uint32, adapt adaptation) error {
+func (r Restoration) restore(path, dir, address string, coordinators uint32, adapt adaptation) error {
 	unreadable := func(err error) error {
 		return fmt.Errorf("cannot read the backup (%w): check the path, or use another", err)
 	}
@@ -118,7 +120,7 @@ func restore(path, dir, address string, coordinators uint32, adapt adaptation) e
 	}
 	defer database.Close()
 	f := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}
-	if err := f.refound(database, coordinators, adapt); err != nil {
+	if err := f.refound(database, coordinators, r.Recover, adapt); err != nil {
 		return err
 	}
 	marked := f.writeBirthmark()

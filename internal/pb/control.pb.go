@@ -1443,8 +1443,8 @@ type Order struct {
 	HistoryLost bool `protobuf:"varint,42,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	// Of the conductor's term, unless the peer has shown that it has it.
 	Testimony *Testimony `protobuf:"bytes,131,opt,name=testimony,proto3" json:"testimony,omitempty"`
-	// For an archive, in an order of no epoch: each stage's last step, as soon as that is stored.
-	LastSteps []*Testimony `protobuf:"bytes,540,rep,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
+	// For an archive, in an order of no epoch: the last receipts that it has not been sent, as soon as they are stored.
+	LastSteps []*Receipt `protobuf:"bytes,540,rep,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	// In a heartbeat: a peer has proved that the ledger is old, and the run waits for its organiser.
 	LedgerIsOld bool `protobuf:"varint,132,opt,name=ledger_is_old,json=ledgerIsOld,proto3" json:"ledger_is_old,omitempty"`
 	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
@@ -1675,7 +1675,7 @@ func (x *Order) GetTestimony() *Testimony {
 	return nil
 }
 
-func (x *Order) GetLastSteps() []*Testimony {
+func (x *Order) GetLastSteps() []*Receipt {
 	if x != nil {
 		return x.LastSteps
 	}
@@ -3343,7 +3343,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x1bswarmweave/v1/witness.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3504,7 +3504,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xb8\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xb6\n" +
 	"\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3536,9 +3536,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aseen_as\x18) \x01(\tR\x06seenAs\x12*\n" +
 	"\x05rings\x18\xe6\x01 \x03(\v2\x13.swarmweave.v1.RingR\x05rings\x12!\n" +
 	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x127\n" +
-	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x128\n" +
+	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x126\n" +
 	"\n" +
-	"last_steps\x18\x9c\x04 \x03(\v2\x18.swarmweave.v1.TestimonyR\tlastSteps\x12#\n" +
+	"last_steps\x18\x9c\x04 \x03(\v2\x16.swarmweave.v1.ReceiptR\tlastSteps\x12#\n" +
 	"\rledger_is_old\x18\x84\x01 \x01(\bR\vledgerIsOld\x12#\n" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
@@ -3678,7 +3678,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
-	"\x16_over_limit_with_aside2\x86\x06\n" +
+	"\x16_over_limit_with_aside2\xfd\x06\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
@@ -3690,7 +3690,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12P\n" +
 	"\x0fReadCheckpoints\x12!.swarmweave.v1.CheckpointsRequest\x1a\x1a.swarmweave.v1.Checkpoints\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.Volunteer\x125\n" +
-	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.BansB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.Bans\x12<\n" +
+	"\x04Copy\x12\x1a.swarmweave.v1.CopyRequest\x1a\x18.swarmweave.v1.CopyReply\x127\n" +
+	"\bGiveBack\x12\x14.swarmweave.v1.Offer\x1a\x15.swarmweave.v1.WantedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_control_proto_rawDescOnce sync.Once
@@ -3765,12 +3767,16 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*WeightsRequest)(nil),      // 56: swarmweave.v1.WeightsRequest
 	(*DealRequest)(nil),         // 57: swarmweave.v1.DealRequest
 	(*CheckpointsRequest)(nil),  // 58: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 59: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 60: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 61: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 62: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 63: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 64: swarmweave.v1.Volunteer
+	(*CopyRequest)(nil),         // 59: swarmweave.v1.CopyRequest
+	(*Offer)(nil),               // 60: swarmweave.v1.Offer
+	(*RecipeReply)(nil),         // 61: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 62: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 63: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 64: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 65: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 66: swarmweave.v1.Volunteer
+	(*CopyReply)(nil),           // 67: swarmweave.v1.CopyReply
+	(*Wanted)(nil),              // 68: swarmweave.v1.Wanted
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3806,7 +3812,7 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	47, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
 	13, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
 	34, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	34, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Testimony
+	41, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
 	10, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
 	9,  // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
 	29, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
@@ -3843,19 +3849,23 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	58, // 67: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
 	6,  // 68: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
 	0,  // 69: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 70: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 71: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	59, // 72: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	60, // 73: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	61, // 74: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	62, // 75: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 76: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	41, // 77: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	63, // 78: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	64, // 79: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 80: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	70, // [70:81] is the sub-list for method output_type
-	59, // [59:70] is the sub-list for method input_type
+	59, // 70: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
+	60, // 71: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
+	2,  // 72: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 73: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	61, // 74: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	62, // 75: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	63, // 76: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	64, // 77: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 78: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	41, // 79: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	65, // 80: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	66, // 81: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 82: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	67, // 83: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
+	68, // 84: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
+	72, // [72:85] is the sub-list for method output_type
+	59, // [59:72] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
 	59, // [59:59] is the sub-list for extension extendee
 	0,  // [0:59] is the sub-list for field type_name
@@ -3874,6 +3884,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_witness_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[7].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}

@@ -33,6 +33,8 @@ const (
 	Coordinator_ReadCheckpoints_FullMethodName     = "/swarmweave.v1.Coordinator/ReadCheckpoints"
 	Coordinator_Revoke_FullMethodName              = "/swarmweave.v1.Coordinator/Revoke"
 	Coordinator_TradeBans_FullMethodName           = "/swarmweave.v1.Coordinator/TradeBans"
+	Coordinator_Copy_FullMethodName                = "/swarmweave.v1.Coordinator/Copy"
+	Coordinator_GiveBack_FullMethodName            = "/swarmweave.v1.Coordinator/GiveBack"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -61,6 +63,10 @@ type CoordinatorClient interface {
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error)
 	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
 	TradeBans(ctx context.Context, in *Bans, opts ...grpc.CallOption) (*Bans, error)
+	// Copy keeps a witness up with the ledger's records.
+	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*CopyReply, error)
+	// GiveBack takes what a witness has kept, while the ledger is old.
+	GiveBack(ctx context.Context, in *Offer, opts ...grpc.CallOption) (*Wanted, error)
 }
 
 type coordinatorClient struct {
@@ -193,6 +199,26 @@ func (c *coordinatorClient) TradeBans(ctx context.Context, in *Bans, opts ...grp
 	return out, nil
 }
 
+func (c *coordinatorClient) Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*CopyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CopyReply)
+	err := c.cc.Invoke(ctx, Coordinator_Copy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) GiveBack(ctx context.Context, in *Offer, opts ...grpc.CallOption) (*Wanted, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Wanted)
+	err := c.cc.Invoke(ctx, Coordinator_GiveBack_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServer is the server API for Coordinator service.
 // All implementations must embed UnimplementedCoordinatorServer
 // for forward compatibility.
@@ -219,6 +245,10 @@ type CoordinatorServer interface {
 	Revoke(context.Context, *RevokeRequest) (*Volunteer, error)
 	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
 	TradeBans(context.Context, *Bans) (*Bans, error)
+	// Copy keeps a witness up with the ledger's records.
+	Copy(context.Context, *CopyRequest) (*CopyReply, error)
+	// GiveBack takes what a witness has kept, while the ledger is old.
+	GiveBack(context.Context, *Offer) (*Wanted, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
 
@@ -261,6 +291,12 @@ func (UnimplementedCoordinatorServer) Revoke(context.Context, *RevokeRequest) (*
 }
 func (UnimplementedCoordinatorServer) TradeBans(context.Context, *Bans) (*Bans, error) {
 	return nil, status.Error(codes.Unimplemented, "method TradeBans not implemented")
+}
+func (UnimplementedCoordinatorServer) Copy(context.Context, *CopyRequest) (*CopyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Copy not implemented")
+}
+func (UnimplementedCoordinatorServer) GiveBack(context.Context, *Offer) (*Wanted, error) {
+	return nil, status.Error(codes.Unimplemented, "method GiveBack not implemented")
 }
 func (UnimplementedCoordinatorServer) mustEmbedUnimplementedCoordinatorServer() {}
 func (UnimplementedCoordinatorServer) testEmbeddedByValue()                     {}
@@ -463,6 +499,42 @@ func _Coordinator_TradeBans_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_Copy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).Copy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_Copy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).Copy(ctx, req.(*CopyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_GiveBack_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Offer)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).GiveBack(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_GiveBack_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).GiveBack(ctx, req.(*Offer))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordinator_ServiceDesc is the grpc.ServiceDesc for Coordinator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -505,6 +577,14 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TradeBans",
 			Handler:    _Coordinator_TradeBans_Handler,
+		},
+		{
+			MethodName: "Copy",
+			Handler:    _Coordinator_Copy_Handler,
+		},
+		{
+			MethodName: "GiveBack",
+			Handler:    _Coordinator_GiveBack_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

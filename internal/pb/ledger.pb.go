@@ -1394,6 +1394,8 @@ type Receipt struct {
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Never stored. It makes the step a Testimony.
 	Seal []byte `protobuf:"bytes,130,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Never stored. With it a witness can give the receipt back.
+	Proof *Proof `protobuf:"bytes,690,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Of the state on which the step was computed, as most of its hand-ins had it: see package alarm.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Only older releases wrote it, in place of the sketch. It shows that their run has a state.
@@ -1650,6 +1652,13 @@ func (x *Receipt) GetHistory() uint64 {
 func (x *Receipt) GetSeal() []byte {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *Receipt) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -2229,6 +2238,130 @@ func (x *Dossier) GetNamed() []*Dossier_Input {
 	return nil
 }
 
+// A Proof seals all of a receipt, and says how far other records had come once that was stored.
+type Proof struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Dealt           *Dealt                 `protobuf:"bytes,1,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	ControlsVersion uint64                 `protobuf:"varint,2,opt,name=controls_version,json=controlsVersion,proto3" json:"controls_version,omitempty"`
+	// An excerpt is cut from a receipt that may have a proof already, and needs its own.
+	IsOfExcerpt   bool   `protobuf:"varint,3,opt,name=is_of_excerpt,json=isOfExcerpt,proto3" json:"is_of_excerpt,omitempty"`
+	Seal          []byte `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Proof) GetDealt() *Dealt {
+	if x != nil {
+		return x.Dealt
+	}
+	return nil
+}
+
+func (x *Proof) GetControlsVersion() uint64 {
+	if x != nil {
+		return x.ControlsVersion
+	}
+	return 0
+}
+
+func (x *Proof) GetIsOfExcerpt() bool {
+	if x != nil {
+		return x.IsOfExcerpt
+	}
+	return false
+}
+
+func (x *Proof) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// A Stamp orders the states of a ledger.
+type Stamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the last pardon or recovery, with which revisions may have gone back.
+	Lineage       uint64 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Revision      int64  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Stamp) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Stamp) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Credence is what the ledger knows of its own age.
 type Credence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2244,14 +2377,18 @@ type Credence struct {
 	Era        uint64   `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
 	BorneOutBy []string `protobuf:"bytes,6,rep,name=borne_out_by,json=borneOutBy,proto3" json:"borne_out_by,omitempty"`
 	// Every archive that a conductor has heard. In production, a roll call waits for those that are not revoked.
-	Archives      []uint64 `protobuf:"fixed64,540,rep,packed,name=archives,proto3" json:"archives,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archives []uint64 `protobuf:"fixed64,540,rep,packed,name=archives,proto3" json:"archives,omitempty"`
+	// The epoch with which witnesses last made the ledger whole.
+	RecoveredAt uint64 `protobuf:"varint,690,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	// While they have yet to: that of the records which an inventory lists.
+	RecoveringFrom *Stamp `protobuf:"bytes,691,opt,name=recovering_from,json=recoveringFrom,proto3" json:"recovering_from,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2400,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2413,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -2328,6 +2465,20 @@ func (x *Credence) GetArchives() []uint64 {
 	return nil
 }
 
+func (x *Credence) GetRecoveredAt() uint64 {
+	if x != nil {
+		return x.RecoveredAt
+	}
+	return 0
+}
+
+func (x *Credence) GetRecoveringFrom() *Stamp {
+	if x != nil {
+		return x.RecoveringFrom
+	}
+	return nil
+}
+
 type Plan_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []uint64               `protobuf:"fixed64,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
@@ -2337,7 +2488,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2500,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2532,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2544,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2593,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2605,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2717,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2729,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2777,7 @@ type Receipt_Voter struct {
 
 func (x *Receipt_Voter) Reset() {
 	*x = Receipt_Voter{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2789,7 @@ func (x *Receipt_Voter) String() string {
 func (*Receipt_Voter) ProtoMessage() {}
 
 func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2838,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2850,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2927,7 @@ type Dossier_Input struct {
 
 func (x *Dossier_Input) Reset() {
 	*x = Dossier_Input{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2939,7 @@ func (x *Dossier_Input) String() string {
 func (*Dossier_Input) ProtoMessage() {}
 
 func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3114,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12-\n" +
-	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xfd\x10\n" +
+	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xaa\x11\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2997,7 +3148,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"forecastMs\x12,\n" +
 	"\x11lost_microbatches\x18\xc2\x03 \x01(\rR\x10lostMicrobatches\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x13\n" +
-	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12-\n" +
+	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12+\n" +
+	"\x05proof\x18\xb2\x05 \x01(\v2\x14.swarmweave.v1.ProofR\x05proof\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +
 	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
 	"loneSketch\x12*\n" +
@@ -3085,7 +3237,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Input\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xfc\x01\n" +
+	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x96\x01\n" +
+	"\x05Proof\x12*\n" +
+	"\x05dealt\x18\x01 \x01(\v2\x14.swarmweave.v1.DealtR\x05dealt\x12)\n" +
+	"\x10controls_version\x18\x02 \x01(\x04R\x0fcontrolsVersion\x12\"\n" +
+	"\ris_of_excerpt\x18\x03 \x01(\bR\visOfExcerpt\x12\x12\n" +
+	"\x04seal\x18\x04 \x01(\fR\x04seal\"=\n" +
+	"\x05Stamp\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xe0\x02\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
@@ -3094,7 +3254,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x03era\x18\x05 \x01(\x04R\x03era\x12 \n" +
 	"\fborne_out_by\x18\x06 \x03(\tR\n" +
 	"borneOutBy\x12\x1b\n" +
-	"\barchives\x18\x9c\x04 \x03(\x06R\barchives*A\n" +
+	"\barchives\x18\x9c\x04 \x03(\x06R\barchives\x12\"\n" +
+	"\frecovered_at\x18\xb2\x05 \x01(\x04R\vrecoveredAt\x12>\n" +
+	"\x0frecovering_from\x18\xb3\x05 \x01(\v2\x14.swarmweave.v1.StampR\x0erecoveringFrom*A\n" +
 	"\x05Terms\x12\x11\n" +
 	"\rTERMS_EARLIER\x10\x00\x12\x0f\n" +
 	"\vTERMS_TRIAL\x10\x01\x12\x14\n" +
@@ -3113,7 +3275,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -3137,81 +3299,86 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Dealt)(nil),          // 19: swarmweave.v1.Dealt
 	(*Testimony)(nil),      // 20: swarmweave.v1.Testimony
 	(*Dossier)(nil),        // 21: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 22: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 23: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 24: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 25: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 26: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 27: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 28: swarmweave.v1.Account.Line
-	(*Dossier_Input)(nil),  // 29: swarmweave.v1.Dossier.Input
-	(*WeightsFile)(nil),    // 30: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 31: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 32: swarmweave.v1.Suspension
-	(*Harm)(nil),           // 33: swarmweave.v1.Harm
-	(*Waiver)(nil),         // 34: swarmweave.v1.Waiver
-	(*Span)(nil),           // 35: swarmweave.v1.Span
-	(*Verdict)(nil),        // 36: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 37: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 38: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 39: swarmweave.v1.Guard
-	(*Mark)(nil),           // 40: swarmweave.v1.Mark
+	(*Proof)(nil),          // 22: swarmweave.v1.Proof
+	(*Stamp)(nil),          // 23: swarmweave.v1.Stamp
+	(*Credence)(nil),       // 24: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 25: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 26: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 27: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 28: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 29: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 30: swarmweave.v1.Account.Line
+	(*Dossier_Input)(nil),  // 31: swarmweave.v1.Dossier.Input
+	(*WeightsFile)(nil),    // 32: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 33: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 34: swarmweave.v1.Suspension
+	(*Harm)(nil),           // 35: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 36: swarmweave.v1.Waiver
+	(*Span)(nil),           // 37: swarmweave.v1.Span
+	(*Verdict)(nil),        // 38: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 39: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 40: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 41: swarmweave.v1.Guard
+	(*Mark)(nil),           // 42: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	30, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	31, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	32, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	33, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	32, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	33, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
-	34, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	35, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	35, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	35, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	36, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	34, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	35, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	36, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	37, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	37, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	37, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	38, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	8,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	8,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	8,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
 	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	24, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	26, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	25, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	27, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	11, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	11, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	12, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	25, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	26, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	27, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	28, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	37, // 27: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	38, // 28: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	38, // 29: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 30: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	13, // 31: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	27, // 32: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	39, // 33: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	15, // 34: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	28, // 35: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	20, // 36: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	18, // 37: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	20, // 38: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	18, // 39: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	40, // 40: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	20, // 41: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	20, // 42: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	20, // 43: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	20, // 44: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	29, // 45: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	20, // 46: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	23, // 47: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 48: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	39, // 27: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	22, // 28: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
+	40, // 29: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	40, // 30: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 31: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	13, // 32: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	29, // 33: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	41, // 34: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	15, // 35: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	30, // 36: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	20, // 37: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	18, // 38: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	20, // 39: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	18, // 40: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	42, // 41: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	20, // 42: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	20, // 43: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	20, // 44: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	20, // 45: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	31, // 46: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	19, // 47: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	20, // 48: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	23, // 49: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	25, // 50: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 51: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -3225,16 +3392,16 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

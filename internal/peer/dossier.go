@@ -22,6 +22,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/storage/witnessstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -41,6 +42,11 @@ type dossier struct {
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
 	retraced chan struct{}
 	named    []*pb.Dossier_Input // the newest hand-ins whose inputs have names
+
+	store    *witnessstore.Store
+	unfiled  [][]byte       // receipts for that
+	taken    map[taken]bool // some that it has been given lately
+	copyBell chan struct{}
 
 	changedAt time.Time
 	filed     chan struct{} // closed once what has changed is on disk; nil if a write has that already
@@ -108,7 +114,8 @@ func (d *dossier) show() []*pb.Testimony {
 
 // openDossier reads that of an earlier life. Without one, the peer only cannot testify.
 func (p *Peer) openDossier() {
-	p.dossier = dossier{retraced: make(chan struct{}), bell: make(chan struct{}, 1)}
+	p.dossier = dossier{retraced: make(chan struct{}), bell: make(chan struct{}, 1), copyBell: make(chan struct{}, 1)}
+	p.dossier.store = witnessstore.New(filepath.Join(p.config.Dir, witnessFolder), p.receiptBytes())
 	if err := p.dossier.read(p.config.Dir); err != nil {
 		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
 	}
@@ -145,18 +152,22 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		case <-again:
 		}
 		p.mu.Lock()
-		filed := d.filed
+		filed, receipts := d.filed, d.unfiled
 		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Named: d.named, Deal: d.deal})
-		d.filed, d.filing, d.filingAt = nil, filed, d.changedAt
+		d.filed, d.filing, d.filingAt, d.unfiled = nil, filed, d.changedAt, nil
 		p.mu.Unlock()
-		if filed == nil && !failing {
+		unkept := d.store.Append(receipts) // first, so that the peer shows no step that it cannot give back
+		if unkept != nil {
+			p.tell(func(time.Time) { d.unfiled = slices.Concat(receipts[max(0, len(receipts)-offerMarks):], d.unfiled) })
+		}
+		if filed == nil && !failing && unkept == nil {
 			continue
 		}
 		if err == nil {
 			data = append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)
 			err = atomicfile.Write(filepath.Join(p.config.Dir, dossierFile), bytes.NewReader(data))
 		}
-		if err != nil && !failing {
+		if err = cmp.Or(err, unkept); err != nil && !failing {
 			p.log.Warn("cannot note which steps this peer has seen; "+remedyFor(err), "error", err)
 		}
 		if failing = err != nil; filed != nil {

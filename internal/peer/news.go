@@ -68,6 +68,7 @@ func (p *Peer) heedNews(ctx context.Context) {
 		}
 		news := p.lines.News()
 		p.keepLastSteps(news.LastSteps)
+		ring(p.dossier.copyBell)
 		for _, id := range news.Revoked {
 			p.mesh.Bar(id)
 		}
@@ -97,11 +98,11 @@ func (p *Peer) heedNews(ctx context.Context) {
 	}
 }
 
-// keepLastSteps puts them on an archive's disk, so that it can show a ledger to be old.
-func (p *Peer) keepLastSteps(lastSteps []*pb.Testimony) {
+// keepLastSteps puts them on an archive's disk, so that it can show a ledger to be old, and give them back.
+func (p *Peer) keepLastSteps(lastSteps []*pb.Receipt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, step := range lastSteps {
-		p.dossier.note(step)
+		p.witness(step)
 	}
 }

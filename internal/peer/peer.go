@@ -225,6 +225,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.report(work) })
 	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.keepBans(work) })
+	p.running.Go(func() { p.keepCopy(work) })
 	p.running.Go(func() { p.learnAddress(work) })
 	p.running.Go(func() { p.answerRings(work) })
 	p.running.Go(func() { p.serve(work, api, p.state) })

@@ -88,7 +88,7 @@ func (p shell) Followed(*allreduce.Schedule) {
 	}
 }
 
-func (p shell) Witness(receipt *pb.Receipt) { p.dossier.note(receipt.Testimony()) }
+func (p shell) Witness(receipt *pb.Receipt) { p.witness(receipt) }
 
 func (p shell) Sync(result *member.Result) { p.running.Go(func() { p.keep(result) }) }
 

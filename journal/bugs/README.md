@@ -5,7 +5,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
-- [Receipts that old disks have lost are not taken back from witnesses](witnesses-give-no-receipts-back.md)
 - [A flipped sign in a pipeline counts until it is revoked](a-pipelines-flipped-sign-counts.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
@@ -59,6 +58,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 ## Fixed: lost data
 
 - [Two peers on one computer pass for two machines](two-peers-on-one-computer-pass-for-two.md)
+- [Receipts that old disks had lost were not taken back from witnesses](witnesses-give-no-receipts-back.md)
 - [A step can be committed to one disk](three-disks-can-be-one.md)
 - [An archive's old files can keep a lone member's step on one disk](old-files-delay-a-deposit.md)
 - [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](an-ended-round-misses-a-new-archive.md)

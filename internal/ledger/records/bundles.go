@@ -15,7 +15,7 @@ import (
 const bundlePieceBytes = 128 << 10
 
 func bundleKey(digest string, piece uint32) string {
-	return "bundle/" + digest + "/" + number(uint64(piece))
+	return bundlePrefix + digest + "/" + number(uint64(piece))
 }
 
 // StoreBundle keeps a run's code for good, as a rewind or a replay may need any that it has had.

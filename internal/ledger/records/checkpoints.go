@@ -21,12 +21,8 @@ func (t *Term) StoreCheckpoint(ctx context.Context, record *pb.Checkpoint) error
 		return err
 	}
 	stage, key := record.Files[0].Stage, checkpointKey(record)
-	writes := []clientv3.Op{clientv3.OpPut(key, encoded)}
-	if record.Settled {
-		writes = append(writes, clientv3.OpPut(settledKey(record), number(record.Step)))
-	}
 	conditions := []clientv3.Cmp{is(epochKey, "=", t.Epoch), is(earliestKey(stage), ">", record.Step), unwritten(settledKey(record))}
-	result, err := t.Book.store.Try(ctx, conditions, writes, []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(key)})
+	result, err := t.Book.store.Try(ctx, conditions, checkpointWrites(record, encoded), []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(key)})
 	if err != nil || result.Succeeded {
 		return err
 	}
@@ -36,14 +32,25 @@ func (t *Term) StoreCheckpoint(ctx context.Context, record *pb.Checkpoint) error
 	return t.refusal(result, "step %d of stage %d is not decided, or has a settled checkpoint", record.Step, stage)
 }
 
+func checkpointWrites(record *pb.Checkpoint, encoded string) []clientv3.Op {
+	writes := []clientv3.Op{clientv3.OpPut(checkpointKey(record), encoded)}
+	if record.Settled {
+		writes = append(writes, clientv3.OpPut(settledKey(record), number(record.Step)))
+	}
+	return writes
+}
+
+func checkpointDeletes(record *pb.Checkpoint) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpDelete(checkpointKey(record)), clientv3.OpDelete(settledKey(record))}
+}
+
 // ForgetCheckpoint deletes a record, but no settled one that has taken its place. It fails, and may be repeated, as Commit does.
 func (t *Term) ForgetCheckpoint(ctx context.Context, record *pb.Checkpoint) error {
 	conditions := []clientv3.Cmp{is(epochKey, "=", t.Epoch)}
 	if !record.Settled {
 		conditions = append(conditions, unwritten(settledKey(record)))
 	}
-	deletions := []clientv3.Op{clientv3.OpDelete(checkpointKey(record)), clientv3.OpDelete(settledKey(record))}
-	result, err := t.Book.store.Try(ctx, conditions, deletions, []clientv3.Op{clientv3.OpGet(epochKey)})
+	result, err := t.Book.store.Try(ctx, conditions, checkpointDeletes(record), []clientv3.Op{clientv3.OpGet(epochKey)})
 	if err == nil && !result.Succeeded && errors.Is(t.refusal(result, "it is settled"), ErrDeposed) {
 		return ErrDeposed
 	}

@@ -28,16 +28,19 @@ const (
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 
-	planPrefix       = "plan/"
-	firstStepPrefix  = "first-step/"
-	earliestPrefix   = "earliest/"
-	volunteerPrefix  = "volunteer/"
-	revokedPrefix    = "revoked/"
-	withdrawnPrefix  = "withdrawn/"
-	usesPrefix       = "uses/"
-	invitePrefix     = "invite/"
-	checkpointPrefix = "checkpoint/"
-	receiptPrefix    = "receipt/"
+	planPrefix         = "plan/"
+	firstStepPrefix    = "first-step/"
+	earliestPrefix     = "earliest/"
+	volunteerPrefix    = "volunteer/"
+	revokedPrefix      = "revoked/"
+	withdrawnPrefix    = "withdrawn/"
+	usesPrefix         = "uses/"
+	invitePrefix       = "invite/"
+	checkpointPrefix   = "checkpoint/"
+	receiptPrefix      = "receipt/"
+	editionPrefix      = "edition/"
+	bundlePrefix       = "bundle/"
+	firstWeightsPrefix = "first-weights/"
 
 	// never is the first step of the plan that is not yet stored, and the latest step of a stage that has not begun.
 	never = math.MaxUint64
@@ -80,7 +83,7 @@ func inviteKey(serial uint64) string    { return invitePrefix + number(serial) }
 func withdrawnKey(ticket uint64) string { return withdrawnPrefix + number(ticket) }
 
 func accountKey(stage uint32) string      { return "account/" + number(uint64(stage)) }
-func firstWeightsKey(stage uint32) string { return "first-weights/" + number(uint64(stage)) }
+func firstWeightsKey(stage uint32) string { return firstWeightsPrefix + number(uint64(stage)) }
 
 const numberDigits = 16
 

@@ -51,7 +51,7 @@ func (b *Book) EditionRecipeAtHand(ctx context.Context, edition uint64) (*pb.Rec
 	return decode[pb.Recipe](found.Value(0))
 }
 
-func editionKey(edition uint64) string { return "edition/" + number(edition) }
+func editionKey(edition uint64) string { return editionPrefix + number(edition) }
 
 // LastRecipe is one that the run has had of late, or nil.
 func (b *Book) LastRecipe() *pb.Recipe { return b.lastRecipe.Load() }

@@ -82,9 +82,9 @@ func Found(database Database, settings *pb.Settings) error {
 // one that the copy's does not exceed.
 //
 // The run may have gone on after the copy, and the copy may have been restored before. So epochs leap, and
-// whatever the copy lacks of earlier ones is pardoned. A generation is a thousandth of its first
+// whatever the copy lacks of earlier ones is pardoned, unless witnesses are to give that back. A generation is a thousandth of its first
 // epoch, so it follows the copy's whatever the clock says.
-func Refound(database Database, coordinators uint32, clockMs uint64) (generation, copied uint64, err error) {
+func Refound(database Database, coordinators uint32, recovers bool, clockMs uint64) (generation, copied uint64, err error) {
 	stored, err := database.Get(epochKey)
 	if err != nil {
 		return 0, 0, err
@@ -104,7 +104,9 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 		return 0, 0, err
 	}
 	database.Put(epochKey, number(epoch))
-	database.Put(credenceKey, pardon)
+	if !recovers {
+		database.Put(credenceKey, pardon)
+	}
 	settings, err := ReadSettings(database.Get)
 	if err != nil {
 		return 0, 0, err

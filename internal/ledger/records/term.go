@@ -83,7 +83,7 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 	if plan.Version == 0 || plan.FirstStep == never {
 		return fmt.Errorf("%w: there can be no plan %d from step %d", ErrConflict, plan.Version, plan.FirstStep)
 	}
-	encoded, err := encode(plan)
+	writes, err := planWrites(plan)
 	if err != nil {
 		return err
 	}
@@ -95,17 +95,8 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 	if plan.Version > 1 {
 		conditions = append(conditions, is(firstStepKey(plan.Version-1), "<", plan.FirstStep+1))
 	}
-	writes := []clientv3.Op{
-		clientv3.OpPut(planKey(plan.Version), encoded),
-		clientv3.OpPut(firstStepKey(plan.Version), number(plan.FirstStep)),
-		clientv3.OpPut(firstStepKey(plan.Version+1), number(never)),
-	}
+	writes = append(writes, clientv3.OpPut(firstStepKey(plan.Version+1), number(never)))
 	if len(plan.StageFirstSteps) > 0 {
-		steps := &pb.Plan{Version: plan.Version, FirstStep: plan.FirstStep, StageFirstSteps: plan.StageFirstSteps}
-		if encoded, err = encode(steps); err != nil {
-			return err
-		}
-		writes = append(writes, clientv3.OpPut(soonerKey(plan.Version), encoded))
 		for stage, step := range plan.StageFirstSteps {
 			if step < plan.FirstStep {
 				conditions = append(conditions, is(earliestKey(uint32(stage)), "<", step+1))
@@ -115,7 +106,7 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 		defer t.mu.Unlock()
 		defer func() {
 			if !errors.Is(err, ErrConflict) { // it is stored, or may be
-				t.sooner = append(t.sooner, steps)
+				t.sooner = append(t.sooner, firstStepsOf(plan))
 			}
 		}()
 	}
@@ -127,6 +118,20 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 		return err
 	}
 	return t.refusal(result, "plan %d is not the next version, or step %d is too early for it", plan.Version, plan.FirstStep)
+}
+
+func planWrites(plan *pb.Plan) ([]clientv3.Op, error) {
+	encoded, err := encode(plan)
+	writes := []clientv3.Op{clientv3.OpPut(planKey(plan.Version), encoded), clientv3.OpPut(firstStepKey(plan.Version), number(plan.FirstStep))}
+	if err == nil && len(plan.StageFirstSteps) > 0 {
+		encoded, err = encode(firstStepsOf(plan))
+		writes = append(writes, clientv3.OpPut(soonerKey(plan.Version), encoded))
+	}
+	return writes, err
+}
+
+func firstStepsOf(plan *pb.Plan) *pb.Plan {
+	return &pb.Plan{Version: plan.Version, FirstStep: plan.FirstStep, StageFirstSteps: plan.StageFirstSteps}
 }
 
 // Commit stores the one outcome of a step in each of some stages, all or none, in one round trip, with Epoch set to the

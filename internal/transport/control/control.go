@@ -58,7 +58,7 @@ func dialWatched(source net.IP, address string, config *tls.Config, connected fu
 			Backoff:           backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,
 		}),
-		grpc.WithReadBufferSize(readBufferBytes),
+		grpc.WithReadBufferSize(readBufferBytes), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*mostMessageBytes)), // an archive is sent whole receipts
 		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
 	)...)
 }

@@ -297,6 +297,18 @@ func (l *Lines) Client() pb.CoordinatorClient {
 	return nil
 }
 
+// Clients returns all the coordinators that are up.
+func (l *Lines) Clients() (clients []pb.CoordinatorClient) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, line := range l.all {
+		if line.client != nil {
+			clients = append(clients, line.client)
+		}
+	}
+	return clients
+}
+
 // Up lists the coordinators that have been heard lately.
 func (l *Lines) Up() (addresses []string) {
 	l.mu.Lock()

@@ -78,9 +78,7 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 	if newer.Revoked == nil {
 		newer.Revoked = older.Revoked
 	}
-	if newer.LastSteps == nil {
-		newer.LastSteps = older.LastSteps
-	}
+	newer.LastSteps = WithLastSteps(older.LastSteps, newer.LastSteps)
 	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
 	newer.SeenAs, newer.Controls = cmp.Or(newer.SeenAs, older.SeenAs), cmp.Or(newer.Controls, older.Controls)
 	newer.Rings = append(older.Rings[max(0, len(older.Rings)-mostRings):], newer.Rings...)
@@ -101,4 +99,11 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 		}
 	}
 	return newer
+}
+
+// WithLastSteps keeps one receipt of each stage. It changes neither list.
+func WithLastSteps(older, newer []*pb.Receipt) []*pb.Receipt {
+	return append(slices.DeleteFunc(slices.Clone(older), func(old *pb.Receipt) bool {
+		return slices.ContainsFunc(newer, func(r *pb.Receipt) bool { return r.Stage == old.Stage })
+	}), newer...)
 }

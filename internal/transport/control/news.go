@@ -18,8 +18,8 @@ type News struct {
 	Revoked      []identity.ID
 	// Controls are as in an order, and nil until one has had them.
 	Controls *pb.Controls
-	// LastSteps are as in an order. Only an archive is told them.
-	LastSteps []*pb.Testimony
+	// LastSteps has each stage's last receipt. Only an archive is told them.
+	LastSteps []*pb.Receipt
 	// Greetings counts the times that a line has been opened.
 	Greetings int
 	// Moves counts the times that a coordinator has seen the peer come back from another address.
@@ -68,7 +68,7 @@ func (l *Lines) note(line *line, order *pb.Order) {
 		l.tell()
 	}
 	if len(order.LastSteps) > 0 {
-		l.news.LastSteps = order.LastSteps
+		l.news.LastSteps = WithLastSteps(l.news.LastSteps, order.LastSteps)
 		l.tell()
 	}
 	if order.HistoryLost { // its epoch may have gone back with the ledger

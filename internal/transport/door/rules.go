@@ -45,6 +45,8 @@ var rules = map[protoreflect.FullName]rule{
 	"Report.testimonies":         {most: mostStages + 3},
 	"OutcomeRequest.testimonies": {most: mostStages + 3},
 	"DealRequest.testimonies":    {most: mostStages + 3},
+	"Offer.testimonies":          {most: mostStages + 3},
+	"Offer.marks":                {most: 256},
 	"Recipe.stages":              {most: mostStages},
 
 	"Report.LandmarksUsEntry.key": {longest: 300},
@@ -58,6 +60,9 @@ var rules = map[protoreflect.FullName]rule{
 	"Schedule.moved_chunks":       {longest: unbounded},
 	"Sum.backward":                {most: unbounded},
 	"Sum.losses":                  {most: unbounded},
+	"SealedInventory.inventory":   {longest: unbounded},
+	"Offer.pieces":                {longest: unbounded},
+	"Offer.receipts":              {most: 256, longest: unbounded},
 	"Filler.bytes":                {longest: unbounded},
 
 	"Tensor.shape":                     {most: 64},

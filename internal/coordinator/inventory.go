@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// An inventory is the last that this coordinator has made for the witnesses. All who wait share one reading of the ledger.
+type inventory struct {
+	mu     sync.Mutex
+	readAt time.Time // when that began
+	copied *records.Copy
+	sealed *pb.SealedInventory
+}
+
+// Copy gives a witness the newest inventory, and the pieces that it lacks.
+func (c *Coordinator) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyReply, error) {
+	if _, err := c.client(ctx, identity.Peer); err != nil {
+		return nil, err
+	}
+	copied, sealed, err := c.takeInventory(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	reply := &pb.CopyReply{}
+	if !bytes.Equal(request.Seal, sealed.Seal) {
+		reply.Inventory = sealed
+	}
+	sentBytes := 0
+	for _, digest := range request.Wanted {
+		if len(digest) == sha256.Size && sentBytes < control.WindowBytes/4 { // orders share the connection
+			if piece := copied.Pieces[[sha256.Size]byte(digest)]; piece != nil {
+				reply.Pieces, sentBytes = append(reply.Pieces, piece), sentBytes+len(piece)
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (c *Coordinator) takeInventory(ctx context.Context) (*records.Copy, *pb.SealedInventory, error) {
+	v, askedAt := &c.inventory, time.Now()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.readAt.After(askedAt) {
+		return v.copied, v.sealed, nil
+	}
+	time.Sleep(time.Until(v.readAt.Add(surveyEvery))) // so that a crowd costs few readings
+	began := time.Now()
+	copied, err := c.ledger.Copy(ctx, v.copied)
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(copied.Inventory)
+	if err != nil {
+		return nil, nil, err
+	}
+	v.readAt, v.copied, v.sealed = began, copied, &pb.SealedInventory{Inventory: encoded, Seal: c.sealOfInventory(encoded)}
+	return v.copied, v.sealed, nil
+}
+
+func (c *Coordinator) sealOfInventory(encoded []byte) []byte {
+	return c.authority.Seal(slices.Concat([]byte("\x00inventory"), encoded))
+}
