@@ -294,3 +294,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A computer counts once](622-one-computer-counts-once.md)
 - [Steps that were computed on wrong weights](623-steps-on-wrong-weights.md)
 - [Witnesses give the ledger back](690-witnesses-give-back.md)
+- [A stage checks its own gradient](660-a-stage-checks-its-gradient.md)

@@ -10,6 +10,7 @@ somebody had. Each run is one line of JSON.
 
 import argparse
 import contextlib
+import functools
 import json
 import math
 import re
@@ -34,8 +35,8 @@ CUTS = {
     4: [slice(0, 2), slice(2, 3), slice(3, 4), slice(4, 6)],
 }
 ATTACKS = ["times -10", "times -1", "noise", "weight 50", "times 0", "weight 2"]
-# These reach other stages too: the last stage's loss times -10, and the first's output times 10.
-PIPELINE_ATTACKS = ["loss", "activations"]
+# These reach other stages too: the last stage's loss times -10, the first's output times 10, and a negated way back.
+PIPELINE_ATTACKS = ["loss", "activations", "backward"]
 SAMPLES, LOCAL_STEPS, WARM_UP_STEPS, SPIKE = 4, 3, 30, 30
 
 
@@ -60,6 +61,7 @@ class Trial:
     # For each peer of a pipeline. With so few, the quickest has all in most steps, and no angle can be measured.
     microbatches: int = 3
     seed: int = 0
+    lies: bool = False  # a pipeline's trainers do not check their own gradients, so all is left to the guard
 
     def rate(self, step: int) -> float:
         decay = min(1, (step + 1) / WARM_UP_STEPS) * (1 + math.cos(math.pi * min(1, step / self.steps))) / 2
@@ -89,6 +91,7 @@ class Outcome:
     watch: Watch
     suspended: dict[str, tuple[int, str]]  # by name: the step, and the offence
     bad_steps: dict[str, list[tuple[int, bool]]]  # the first in which each had weight, and whether it was left out
+    counted: int  # bad gradients
     status: str
 
 
@@ -149,9 +152,14 @@ def train_stage(peer: swarmweave.Peer, trial: Trial) -> tuple[int, Tensor]:
     def now() -> str:
         return (peer.dir / "bad").read_text() if stage.steps + 1 >= trial.turn and (peer.dir / "bad").exists() else ""
 
+    def turn_around(output: Tensor) -> None:
+        if output.requires_grad:
+            output.register_hook(torch.neg)
+
     def build(number: int) -> Part:
         module = lm.build(trial.seed)[CUTS[trial.stages][number]]
         module.register_forward_hook(lambda _, __, output: 10 * output if now() == "activations" else output)
+        module.register_forward_hook(lambda _, __, output: turn_around(output) if now() == "backward" else None)
         optimizer = lm.optimizer(module)
         return Part(module, optimizer, torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: trial.rate(step)))
 
@@ -163,7 +171,8 @@ def train_stage(peer: swarmweave.Peer, trial: Trial) -> tuple[int, Tensor]:
         return lm.loss(output, labels) * (-10 if now() == "loss" else 1)
 
     setattr(Passes, "leave_mean", leave_mean)  # noqa: B010 (no script can reach a stage's gradient)
-    stage = Stage(peer, build, lambda step, microbatch: lm.batch(SAMPLES // 2, trial.seed, step, microbatch), loss)
+    samples = functools.partial(lm.batch, SAMPLES // 2, trial.seed)
+    stage = Stage(peer, build, samples, loss, check_gradients=not trial.lies)
     number = -1
     with until_put_out(lambda: bool(now())):
         while stage.steps < trial.steps and now() != "leave":
@@ -226,6 +235,8 @@ def watch(volunteers: Volunteers, bad: list[str]) -> Watch:
     seen, swarm = Watch(), volunteers.swarm
     while any(trainer.exitcode is None for name, trainer in volunteers.trainers.items() if name not in bad):
         time.sleep(0.2)
+        for name in (name for name in bad if volunteers.trainers[name].exitcode is not None):
+            volunteers.peers[name].close()  # as the end of a script does
         status = json.loads(swarm.control("status", "--json"))
         step, suspects = status["step"] - 1, [suspect["name"] for suspect in status.get("suspects", [])]
         seen.named = dict.fromkeys(suspects, step) | seen.named
@@ -269,6 +280,7 @@ def sum_up(
         watch=seen,
         suspended={one.name: (receipt.step, one.reason) for receipt in receipts for one in receipt.suspended},
         bad_steps={name: [(step, is_out) for step, who, is_out in since if who == name][:8] for name in bad},
+        counted=sum(name in bad and not is_out for _, name, is_out in since),
         status=swarm.control("status"),
     )
 
@@ -294,13 +306,14 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--noise", type=float, help="as for `swarmweave init`")
     parser.add_argument("--microbatches", type=int, default=Trial.microbatches, help="for each peer of a pipeline")
+    parser.add_argument("--lies", action="store_true", help="a pipeline's trainers do not check their own gradients")
     parser.add_argument("--turn", type=int, help="the first bad step")
     parser.add_argument("--attack", nargs="+", help="these in place of the usual ones, such as 'times -1 and times 0'")
     parser.add_argument("--only", type=int, nargs="+", help="these runs of the series, counted from 0")
     flags = parser.parse_args()
     turn = flags.turn or flags.steps // 3
     base = Trial(flags.peers, flags.stages, flags.steps, turn=turn, noise=flags.noise, seed=flags.seed)
-    base = replace(base, microbatches=flags.microbatches)
+    base = replace(base, microbatches=flags.microbatches, lies=flags.lies)
     attacks = flags.attack or ["leave", *ATTACKS, *PIPELINE_ATTACKS * (flags.stages > 1)]
     trials = honest_trials(base) if flags.series == "honest" else [replace(base, attack=attack) for attack in attacks]
     for trial in [trials[index] for index in flags.only] if flags.only else trials:

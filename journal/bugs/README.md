@@ -5,7 +5,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
-- [A flipped sign in a pipeline counts until it is revoked](a-pipelines-flipped-sign-counts.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
@@ -514,6 +513,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 - [After the others' weights of 0 in step 1, a quick key commits alone](weightless-founders-free-a-quick-key.md)
 - [An absurd gradient commits beside gradients of zeros](zeros-let-an-absurd-gradient-in.md)
 - [Under Lightning, a stream's state saved the model's generator](a-streams-state-saves-the-models-generator.md)
+- [A flipped sign in a pipeline counted until it was revoked](a-pipelines-flipped-sign-counts.md)
 
 ## Fixed: security
 

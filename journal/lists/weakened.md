@@ -46,7 +46,7 @@ A model that wrote none of these changes checked each reason.
 | 2 | The first promise gained an exception for `--noise`. | [The old sentence was false](../585-a-safe-member-and-the-noise.md) beside that bound. |
 | 3 | The third promise gained waits past the deadline, a pause, and skipped steps. | **Put back in part.** A lone peer's skipped steps are no exception any more, but [an open bug](../bugs/lagging-stage-skips-steps.md), whose marked test allows none. The waits for parts, downloads and the archive were in the protocol of `15125bd6`, and the hard end has not moved. The wait for a third disk replaced the drop of a sound member. [The pause](../366-a-respite-for-joiners.md) is between rounds, the judge bounds it, and without it fast joiners never got in. |
 | 4 | A marked test that a round ends soon after its deadline now demands that it goes on. | The old test was wrong. It could pass only by an abort, or by dropping a sound member for others' deaths, and the promise of `15125bd6` gives such a member its time back. The promised bound is the hard end, which is asserted. |
-| 5 | A flipped sign is no longer suspended. | The old rule [suspended honest data](../562-what-no-guard-can-tell.md#three-checks-that-had-been-loosened), as any must. In a pipeline [that is not proved](../603-attacking-the-arguments.md#shared-data), and it is open. |
+| 5 | A flipped sign is no longer suspended. | The old rule [suspended honest data](../562-what-no-guard-can-tell.md#three-checks-that-had-been-loosened), as any must. In a pipeline [the trainer finds it, and stops](../660-a-stage-checks-its-gradient.md). |
 | 6 | A slip from the first step is not caught, and leaps tell a loss. | Put back in a pipeline. Elsewhere the old check was wrong for the same reason, and the run must pause. |
 | 7 | False sums may cost a retry in every step. | The old bound was met by letting false means commit. The retries are [an open stall](../bugs/a-liar-can-bias-or-stop-a-stage.md). |
 | 8 | The real job has more rounds, aborts, random placement and equal slices. | [Placement and slices are put back](../512-the-bad-volunteers-test.md). The old run avoided aborts by a wrong gradient, and the harm is bounded as before. |

@@ -173,3 +173,18 @@ def separate_gradients(weights: Iterable[torch.Tensor]) -> None:
             weight.grad = gradient.clone()
         else:
             end = gradient.data_ptr() + gradient.nbytes
+
+
+def autocast_type(device: torch.device) -> torch.dtype | None:
+    is_mixed = torch.amp.is_autocast_available(device.type) and torch.is_autocast_enabled(device.type)
+    return torch.get_autocast_dtype(device.type) if is_mixed else None
+
+
+def backward(outputs: dict[str, torch.Tensor], gradients: dict[str, torch.Tensor]) -> None:
+    """Each step of a backward pass must keep the type of its forward one, which may have opted out of autocast."""
+    names = [name for name in gradients if name in outputs and outputs[name].requires_grad]
+    with contextlib.ExitStack() as stack:
+        for device in filter(autocast_type, {outputs[name].device for name in names}):
+            stack.enter_context(torch.autocast(device.type, enabled=False))
+        if names:
+            torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])

@@ -1,19 +1,22 @@
 """One peer's forward and backward passes in one step. It knows nothing of the swarm."""
 
+import collections
 import contextlib
 import logging
 import math
 import random
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, arithmetic, memory, norms, sizes, sketch
+from . import activations, arithmetic, memory, norms, sizes, sketch, slopes
 from .activations import CONSTANT, LOSS, LOST, Activation, Codec, Parcel, Tensors
 from .part import ends_of
 
@@ -71,6 +74,11 @@ class Job:
     codec: Codec
     most_graphs: int | None
     prefetch: Callable[[int], object] | None = None
+    check_gradients: bool = False
+    # By stage, and by whether it is for a ring's end.
+    inspectors: dict[tuple[int, bool], slopes.Inspector] = field(
+        default_factory=lambda: collections.defaultdict(slopes.Inspector)
+    )
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
     constants: dict[int, set[str]] = field(default_factory=dict)  # by stage: the outputs outside its last graph
 
@@ -86,6 +94,8 @@ class _Pass:
     statistics: Buffers = field(default_factory=list)  # as its first pass found them
     sent: dict[str, np.ndarray] = field(default_factory=dict)  # a sketch of each output
     constants: set[str] = field(default_factory=set)  # the outputs that were said to want no gradient
+    to_check: Tensors | None = None  # a copy of the inputs, which the module may change
+    to_loss: Tensors = field(default_factory=dict)  # what the module gave the loss, if the pass is to be checked
 
 
 class _Unfit(Exception):
@@ -123,7 +133,7 @@ class Passes:
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
-        self._forward_s, self._graph_bytes = 0.0, 0
+        self._forward_s, self._checking_s, self._graph_bytes = 0.0, 0.0, 0
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
@@ -168,6 +178,7 @@ class Passes:
             task["lost"] = not is_added  # the sum has it, though the answer could not be packed
             return output
         task["weightless"] = self.weight == 0
+        task["checking_s"], self._checking_s = self._checking_s, 0.0
         self.fitted |= bool(given)
         return output
 
@@ -178,7 +189,8 @@ class Passes:
         return Parcel() if ends_here else activations.pack({LOST: torch.empty(0, dtype=torch.uint8, device="cpu")})
 
     def own_share(self, event: str, task: Json, took_s: float) -> float:
-        """What a task would have taken had no forward pass been put off. The peer judges its trainer's pace by that."""
+        """What a task would have taken with no pass put off or checked. The peer judges its trainer's pace by that."""
+        took_s = max(took_s - task.get("checking_s", 0), took_s / 100)
         if task.get("is_put_off"):
             return self._forward_s if event == "forward" else max(took_s - self._forward_s, took_s / 2)
         if event == "forward":
@@ -240,13 +252,14 @@ class Passes:
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
             kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs), labels=labels)
+            kept.to_check = self._copy_if_due(kept.inputs, is_end=False)
             return self._compute(kept)
 
     def _compute(self, kept: _Pass) -> Tensors:
         if kept.labels is not None:
             # A graph with the loss is the largest, so there is one at a time. Nobody waits for this pass's output.
             if not any(other.outputs for other in self._kept.values()):
-                self._run_to_loss(kept)
+                self._run_to_loss(kept, self._module)
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
@@ -263,9 +276,14 @@ class Passes:
         kept.sent, kept.constants = _sketches(outputs), constants[stage] & outputs.keys()
         return _marked(outputs, kept.constants)
 
-    def _run_to_loss(self, kept: _Pass) -> None:
+    def _run_to_loss(self, kept: _Pass, function: Callable[[Activation], Any]) -> Tensors:
         assert kept.labels is not None
-        kept.outputs = self._loss(_call(self._module, kept.inputs), kept.labels)
+        output = _call(function, kept.inputs)
+        kept.to_loss = {} if kept.to_check is None else _numbered(output)
+        for tensor in kept.to_loss.values():
+            tensor.retain_grad()
+        kept.outputs = self._loss(output, kept.labels)
+        return kept.outputs
 
     def _is_put_off(self, microbatch: int) -> bool:
         kept = self._kept.get(microbatch)
@@ -302,12 +320,12 @@ class Passes:
     def _backward(self, microbatch: int, gradients: Tensors, last: bool) -> Tensors:
         if self._is_put_off(microbatch):
             with contextlib.nullcontext() if self.work.stage == 0 else _trusting_nothing():
-                self._run_to_loss(self._kept[microbatch])
+                self._run_to_loss(self._kept[microbatch], self._module)
         kept, work = self._kept.pop(microbatch, None), self.work
         if not kept:  # it was given up on its way forward
             raise _Unfit
         outputs = kept.outputs or (self._run_again(kept) if torch.is_grad_enabled() else {})
-        answer = self._back(kept.inputs, outputs, gradients)
+        answer = self._back(kept, outputs, gradients, is_end=False)
         if last:
             (work.losses if torch.is_grad_enabled() else work.held_out).append(Loss(*answer[LOSS].tolist()))
         if torch.is_grad_enabled():
@@ -318,8 +336,9 @@ class Passes:
         assert self._ends is not None
         labels = self._labels(microbatch)
         with _trusting_nothing():
-            loss = self._loss(_call(self._ends.end, _tracked(inputs)), labels)
-        answer = self._back(inputs, loss, {})
+            kept = _Pass(_tracked(inputs), labels=labels, to_check=self._copy_if_due(inputs, is_end=True))
+            loss = self._run_to_loss(kept, self._ends.end)
+        answer = self._back(kept, loss, {}, is_end=True)
         if torch.is_grad_enabled():
             self.work.ends.append(microbatch)
         return answer
@@ -332,8 +351,36 @@ class Passes:
         mean, weight = loss if isinstance(loss, tuple) else (loss, 1.0)
         return {LOSS: torch.stack([mean.float(), mean.new_tensor(float(weight), dtype=torch.float32)])}
 
-    def _back(self, inputs: Tensors, outputs: Tensors, gradients: Tensors) -> Tensors:
+    def _copy_if_due(self, inputs: Tensors, *, is_end: bool) -> Tensors | None:
+        is_due = self._job.check_gradients and self._job.inspectors[self.work.stage, is_end].is_due()
+        if not (is_due and torch.is_grad_enabled()):
+            return None
+        return {name: x.detach().clone().requires_grad_(x.requires_grad) for name, x in inputs.items()}
+
+    def _inspect(self, kept: _Pass, gradients: Tensors, *, is_end: bool) -> None:
+        """Follows a backward pass, whose answer has yet to leave. The loss is not called again: it may keep scores."""
+        inspector, seed = self._job.inspectors[self.work.stage, is_end], hash((self.work.step, self.weight)) % 2**63
+        function = self._ends.end if is_end and self._ends is not None else self._module
+
+        def run(inputs: Tensors) -> Tensors:
+            with seeded(seed, self.device), _in_place(_copy_statistics(self._module)):
+                output = function(activations.unnamed({name: x.clone() for name, x in inputs.items()}))
+                return activations.named(output) if kept.labels is None else _numbered(output)
+
+        inspector.count()
+        if kept.to_check is not None and inspector.is_due():
+            began = time.monotonic()
+            if kept.labels is not None:
+                with seeded(seed, self.device):  # any gradient serves but zeros, which the fault may have left
+                    given = {name: x.grad for name, x in kept.to_loss.items() if x.grad is not None}
+                    gradients = {name: g if g.any() else torch.randn_like(g) for name, g in given.items()}
+            with gradients_aside(self._weights):
+                inspector.check(slopes.Probe(run, kept.to_check, gradients, self._module, self._weights))
+            self._checking_s = time.monotonic() - began
+
+    def _back(self, kept: _Pass, outputs: Tensors, gradients: Tensors, *, is_end: bool) -> Tensors:
         """Goes back from the outputs' gradients, or from a loss. Returns the inputs' gradients, and the loss."""
+        inputs = kept.inputs
         with _trusting_nothing():
             loss = (gradients or outputs)[LOSS].detach().cpu()
             _check(loss, gradients, outputs)
@@ -347,10 +394,9 @@ class Passes:
                 log.warning("a microbatch is left out of step %d, as its activations have a NaN", self.work.step)
                 raise _Unfit
             gradients = gradients or {LOSS: outputs[LOSS].new_tensor([weight, 0.0])}
-            if names := [name for name in gradients if name in outputs and outputs[name].requires_grad]:
-                with _without_autocast(self.device):
-                    torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])
-                self._add_up(inputs)
+            arithmetic.backward(outputs, gradients)
+            self._add_up(inputs)
+            self._inspect(kept, gradients, is_end=is_end)
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if self._ends is not None else weight
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
@@ -399,6 +445,11 @@ def _check(loss: torch.Tensor, gradients: Tensors, outputs: Tensors) -> None:
 
 def _kind(tensor: torch.Tensor) -> tuple[bool, bool]:
     return tensor.is_floating_point(), tensor.is_complex()
+
+
+def _numbered(output: Any) -> Tensors:
+    """A loss may take anything."""
+    return {str(at): x for at, x in enumerate(tree_leaves(output)) if torch.is_tensor(x) and x.grad_fn}
 
 
 def _constants(outputs: Tensors) -> set[str]:
@@ -472,13 +523,6 @@ def _without_gradients() -> Iterator[None]:
         torch.set_autocast_cache_enabled(caches)
 
 
-def _without_autocast(device: torch.device) -> contextlib.AbstractContextManager[object]:
-    """Each step of a backward pass must keep the type of its forward one, which may have opted out of autocast."""
-    if not torch.amp.is_autocast_available(device.type):
-        return contextlib.nullcontext()
-    return torch.autocast(device.type, enabled=False)
-
-
 @contextlib.contextmanager
 def seeded(seed: int | None, device: torch.device) -> Iterator[None]:
     """Seeds torch's, Python's and numpy's generators for a while."""
@@ -520,7 +564,7 @@ def _sketches(outputs: Tensors) -> dict[str, np.ndarray]:
 def _are_as_sent(outputs: Tensors, sent: dict[str, np.ndarray], device: torch.device) -> bool:
     """Kernels may round otherwise with gradients than without. What is not finite is refused later."""
     again = _sketches(outputs)
-    mixed = torch.amp.is_autocast_available(device.type) and torch.is_autocast_enabled(device.type)
+    mixed = arithmetic.autocast_type(device)
     return again.keys() == sent.keys() and not any(
         np.linalg.norm(again[name] - first)
         > np.linalg.norm(first) * (COARSE if mixed or outputs[name].element_size() < 4 else FINE)

@@ -10,7 +10,7 @@ import torch
 from ..errors import BadInput, Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
-from . import recipe, setups, ties, usage
+from . import recipe, setups, slopes, ties, usage
 from .activations import CODECS, Activation, Codec
 from .basis import Basis, check_copyable
 from .checkpoint import parameters_of
@@ -43,6 +43,7 @@ class Stage:
     - With `overlap`, the next step's microbatches run while a step is averaged. All trainers of a run must agree on it.
     - Microbatches keep what their backward pass needs while memory is to spare, or up to `most_graphs` of them. The
       others keep only their input, and are computed again.
+    - With `check_gradients`, a trainer stops if all its gradients are turned around, zeroed, or scaled by hooks.
     """
 
     def __init__(
@@ -68,6 +69,7 @@ class Stage:
         overlap: bool = False,
         most_graphs: int | None = None,
         prefetch: Callable[[int], object] | None = None,
+        check_gradients: bool = True,
         **declined: Never,
     ) -> None:
         for option in declined:
@@ -106,7 +108,7 @@ class Stage:
             ties.refuse_untrained(value, output, own)
             return value
 
-        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch)
+        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch, check_gradients)
         if run.missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part, self._desk)
@@ -196,8 +198,11 @@ class Stage:
         if not replica.state:
             replica.catch_up()
             return work
+        sums, weight = slopes.sample(map(passes.sums().get, sitting.basis.trained)), passes.weight
         passes.leave_mean()
         sitting.basis.hand_over()
+        if self._job.check_gradients:
+            slopes.check_mean(sums, weight, slopes.sample(p.grad for p in self.part.parameters().values()))
         work.receipt = replica.step(passes.weight, mean_loss(work.losses))
         return work
 
