@@ -15,6 +15,7 @@ import (
 type bench struct {
 	sitting        *station.Sitting // while it works
 	unanswered     int
+	hasWorked      bool
 	tookS, besideS float64          // of the last few tasks
 	disowned       *station.Sitting // in which an idle trainer's sketch was shown
 }
@@ -81,9 +82,11 @@ func (c *Call) checkState() error {
 
 // doTasks lasts until the step is decided, or a trainer that hands in once is to do so. No request ends before its tasks are answered.
 func (c *Call) doTasks(time.Time) Action {
+	if a := c.core.Station.At(c.Step); a != nil && !c.hasWorked {
+		c.core.tasked[c.Step%2] = &pb.Position{Stage: a.Stage, Step: c.Step}
+	}
 	if task := c.sitting.Task(); task != nil {
-		c.unanswered++
-		c.core.tasked[c.Step%2] = &pb.Position{Stage: uint32(task.Stage), Step: c.Step}
+		c.unanswered, c.hasWorked = c.unanswered+1, true
 		return Compute{task, task.Pipeline.RoomBytes()}
 	}
 	if c.Contributes || c.unanswered == 0 {
