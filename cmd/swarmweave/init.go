@@ -64,6 +64,9 @@ type initCommand struct {
 	// Equal shares are off by default, as they only give a baseline: weighted ones made pipeline-640 2.25 times as fast, with
 	// peers placed by chance. Choose them to compare (journal/14-measuring-the-pipeline.md).
 	Sharing string `group:"Pipeline" default:"weighted" enum:"weighted,equal" help:"Whether a peer's microbatches follow its capacity (weighted) or not (equal)."`
+	// Off by default, as a step's gradient is then no longer that of one process. At 0.1 it gained 2 to 4 points of goodput among 640
+	// simulated workers, and nothing among 32. Set it only to compare (journal/532-what-a-death-costs.md).
+	Forgo float32 `group:"Pipeline" help:"The share of its microbatches that a stage may do without if a lost worker had counted them. The default is: repair them all."`
 	// Chance is off by default, as its steps took 1.13 times as long on average (0.92 to 1.44, over twenty swarms). Choose it
 	// to compare (journal/94-tenure-nat-and-the-crowd.md), or with equal shares, where planning did harm
 	// (journal/14-measuring-the-pipeline.md).
@@ -86,7 +89,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, Overlap: c.Overlap, ActivationBytes: c.ActivationBytes, UncodedBytes: c.UncodedBytes,
-			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",
+			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random", Forgo: c.Forgo,
 		},
 	}
 	if err := c.create(settings); err != nil {

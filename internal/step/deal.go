@@ -145,13 +145,14 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 	if s.isShortened && s.mayLose() > 0 {
 		spare = without(span(0, s.Microbatches), s.countedAnywhere())
 	}
+	sheds := s.sheds(roster)
 	for stage, row := range s.stages {
-		sheds, unwantedCells := s.sheds(stage, roster[stage]), s.cellsOf(stage, unwanted)
+		unwantedCells := s.cellsOf(stage, unwanted)
 		for _, number := range row.seats {
 			seat := s.seat(number)
 			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: s.isComplete}
 			if shed := sheds[number]; shed > 0 {
-				advice.Shed = lowest(without(seat.owes, seat.counted), shed)
+				advice.Shed = s.lastTaken(without(seat.owes, seat.counted), shed)
 			}
 			advice.Shed.AddAll(unwantedCells.Intersect(seat.holds))
 			if stage == 0 {
@@ -168,28 +169,37 @@ func (s *seat) setAdvice(a Advice) {
 	s.advice, s.hasNews = a, s.hasNews || (isNew && !s.isFenced())
 }
 
-// sheds says by how many cells each seat of a stage that has slowed down, or stopped, is behind the others.
-// One that only waits for a repair elsewhere has no more than its share, and sheds nothing.
-func (s *Step) sheds(stage int, candidates []Candidate) map[int]int {
-	takers := s.takers(candidates, nil)
-	var rate, left float64
-	for _, t := range takers {
-		rate, left = rate+t.Rate, left+float64(t.left)
-	}
-	sheds, shareS, leftS := map[int]int{}, float64(s.Width(stage))/rate, left/rate
-	for _, t := range takers {
-		if float64(t.left)/t.Rate <= leftS+lateByS {
+// sheds says by how many cells each seat that has slowed down, or stopped, is behind the others of its stage.
+// One that only waits for a repair elsewhere has no more than its share, and sheds nothing. Nor does one that a slower stage hides.
+func (s *Step) sheds(roster [][]Candidate) map[int]int {
+	sheds, takers, leftS := map[int]int{}, make([][]taker, s.Stages), make([]float64, s.Stages)
+	shareS := 0.0
+	for stage := range takers {
+		if takers[stage] = s.takers(roster[stage], nil); len(takers[stage]) == 0 {
 			continue
 		}
-		// It must slow down again to shed again, or slow seats could pass a cell round for ever.
-		seat := s.seat(t.seat)
-		if float64(seat.owes.CountWithout())/t.Rate > overloaded*shareS && (seat.shedAt == 0 || overloaded*t.Rate < seat.shedAt) {
-			sheds[t.seat], seat.shedAt = t.left-int(leftS*t.Rate), t.Rate
+		var rate, left float64
+		for _, t := range takers[stage] {
+			rate, left = rate+t.Rate, left+float64(t.left)
+		}
+		shareS, leftS[stage] = max(shareS, float64(s.Width(stage))/rate), left/rate
+		for _, candidate := range roster[stage] {
+			if seat := s.seatOf(candidate.Worker); seat != nil && !candidate.works() {
+				sheds[seat.Number] = seat.left()
+			}
 		}
 	}
-	for _, candidate := range candidates {
-		if seat := s.seatOf(candidate.Worker); seat != nil && !candidate.works() && len(takers) > 0 {
-			sheds[seat.Number] = seat.left()
+	endsInS := slices.Max(leftS)
+	for stage := range takers {
+		for _, t := range takers[stage] {
+			if float64(t.left)/t.Rate <= endsInS+lateByS {
+				continue
+			}
+			// It must slow down again to shed again, or slow seats could pass a cell round for ever.
+			seat := s.seat(t.seat)
+			if float64(seat.owes.CountWithout())/t.Rate > overloaded*shareS && (seat.shedAt == 0 || overloaded*t.Rate < seat.shedAt) {
+				sheds[t.seat], seat.shedAt = t.left-int(leftS[stage]*t.Rate), t.Rate
+			}
 		}
 	}
 	return sheds

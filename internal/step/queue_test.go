@@ -292,6 +292,23 @@ func TestAWorkerThatSlowsDownShedsAndOneThatWaitsDoesNot(t *testing.T) {
 	}
 }
 
+func TestAWorkerShedsWhatItWouldBeginLastAndNothingThatASlowerStageHides(t *testing.T) {
+	b := newBench(t, 1)
+	b.rates = map[uint64]float64{0: 1, 1: 10, 2: 1, 3: 1}
+	b.tick()
+	if shed := b.assignment(0).Shed; !isEmpty(shed) {
+		t.Fatalf("it is no slower than the next stage, and is to shed %d cells", shed.CountWithout())
+	}
+	b.rates[2], b.rates[3] = 10, 10
+	b.tick()
+	a := b.assignment(0)
+	for kept := range without(a.Owes, a.Shed).All() {
+		if slices.ContainsFunc(slices.Collect(a.Shed.All()), func(shed int) bool { return Rank(shed) < Rank(kept) }) || isEmpty(a.Shed) {
+			t.Fatalf("it keeps %d, and sheds %v", kept, slices.Collect(a.Shed.All()))
+		}
+	}
+}
+
 func TestAWorkerWithNoRateShedsAllIfAnotherCanTakeIt(t *testing.T) {
 	b := newBench(t, 1)
 	b.rates[0], b.rates[2], b.rates[3] = 0, 0, 0

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -42,6 +43,19 @@ func (s Shape) Place(stage, cell int) (position, microbatch int) {
 // Cell names a microbatch's cell at a position.
 func (s Shape) Cell(position, microbatch int) (stage, cell int) {
 	return position % s.Stages, position/s.Stages*s.Microbatches + microbatch
+}
+
+// Rank is the order in which all stages take microbatches. It is spread evenly over every run of numbers, so that a worker
+// feeds all its neighbours at once, each by its share.
+func Rank(microbatch int) uint32 { return uint32(microbatch) * 0x9e3779b9 }
+
+// lastTaken returns the n of some cells that are the least likely to be begun.
+func (s Shape) lastTaken(cells Set, n int) (last Set) {
+	inOrder := slices.SortedStableFunc(cells.All(), func(a, b int) int { return cmp.Compare(Rank(a%s.Microbatches), Rank(b%s.Microbatches)) })
+	for _, cell := range inOrder[max(0, len(inOrder)-n):] {
+		last.Add(cell)
+	}
+	return last
 }
 
 // cellsOf returns a stage's cells of some microbatches.

@@ -84,6 +84,20 @@ func TestALostWorkerCostsNoStepAndNoSentence(t *testing.T) {
 	}
 }
 
+func TestTheRivalDoesWithoutWhatALostWorkerHadCounted(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.settings.Pipeline.Forgo = 0.5
+	s.takeOver()
+	s.beginStep(2)
+	lost := s.peers[2].hand
+	lost.account.Counted = lost.Order.Steps[0].Owes
+	s.play(paceEvery, waiting)
+	s.peers[2].dead = true
+	if s.finishStep(); s.outcome.Aborted != "" || s.outcome.LostMicrobatches != 20 || s.receipts[1].LostMicrobatches != 0 {
+		t.Errorf("the receipts are %v", s.receipts)
+	}
+}
+
 func TestANewLeaderFencesNobodyWhomItHasYetToHear(t *testing.T) {
 	s := newSwiftScript(t, 3)
 	s.beginStep(2)

@@ -36,6 +36,8 @@ func CheckSettings(s *pb.Settings) error {
 		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
 	case s.Pipeline.GetOverlap() && s.Pipeline.GetMicrobatches() == 0:
 		return errors.New("--overlap is for a pipeline: give --microbatches too")
+	case !(s.Pipeline.GetForgo() >= 0 && s.Pipeline.GetForgo() <= 0.5):
+		return errors.New("--forgo must be a share from 0 to 0.5")
 	case s.Pipeline.GetMicrobatches() > controls.MostMicrobatches || s.Pipeline.RoomBytes() > 1e9:
 		return errors.New("--microbatches may be a million at most, and --uncoded-bytes and --activation-bytes a billion")
 	}

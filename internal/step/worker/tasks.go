@@ -160,13 +160,9 @@ func (s *sheet) contribute() Task {
 	return Task{Kind: Contribute, Key: s.Key, Seat: s.Seat.Number, Serial: w.serial}
 }
 
-// rank is the order in which all stages take microbatches. It is spread evenly over every run of numbers, so that a worker
-// feeds all its neighbours at once, each by its share.
-func rank(microbatch int) uint32 { return uint32(microbatch) * 0x9e3779b9 }
-
 func (s *sheet) enqueue(c *cell) {
 	i, isThere := slices.BinarySearchFunc(s.ready, c, func(a, b *cell) int {
-		return cmp.Or(cmp.Compare(rank(b.microbatch), rank(a.microbatch)), cmp.Compare(a.number, b.number))
+		return cmp.Or(cmp.Compare(step.Rank(b.microbatch), step.Rank(a.microbatch)), cmp.Compare(a.number, b.number))
 	})
 	if !isThere {
 		s.ready = slices.Insert(s.ready, i, c)

@@ -1,0 +1,109 @@
+package crew_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+// muster has one stage of three peers, 1 to 3, whose trainers are ready and need a second.
+func muster(settings *pb.Pipeline, change func([]crew.Peer)) crew.Roster {
+	c, peers := crew.New(step.Key{Step: 29, Base: 28}, 0, []uint64{1, 2, 3}), make([]crew.Peer, 3)
+	for i := range peers {
+		work := &pb.WorkReport{ComputeS: 1, Asks: []*pb.Ask{{Step: 29, Serves: true}}}
+		peers[i] = crew.Peer{Worker: step.Worker{Peer: uint64(i + 1), Incarnation: 1}, Form: &crew.Form{}, Work: work, Link: 1e6}
+	}
+	change(peers)
+	for _, p := range peers {
+		c.Hear(p.Peer, p.Work)
+	}
+	return crew.Muster(time.Unix(1e9, 0), []*crew.Crew{c}, [][]crew.Peer{peers}, crew.Terms{Pipeline: settings, Stages: 1, Grace: time.Second, LongestGrace: time.Minute})
+}
+
+func TestWhoWorksAndAtWhichRate(t *testing.T) {
+	strike := func(p crew.Peer, steps ...uint64) {
+		for _, number := range steps {
+			p.Judge(number, step.Absence)
+		}
+	}
+	for name, c := range map[string]struct {
+		change func(p []crew.Peer)
+		rates  []float64
+	}{
+		"its own word":                {func(p []crew.Peer) { p[0].Work.Rate = 4 }, []float64{4, 1, 1}},
+		"one that was never timed":    {func(p []crew.Peer) { p[0].Work.ComputeS, p[1].Work.ComputeS = 0, 1000 }, []float64{1, 0.001, 1}},
+		"a spare":                     {func(p []crew.Peer) { p[0].IsSpare = true }, []float64{0, 1, 1}},
+		"a spare that is left alone":  {func(p []crew.Peer) { p[0].IsSpare, p[1].IsOff, p[2].Hindrance = true, true, "no memory" }, []float64{1, 0, 0}},
+		"the least probation":         {func(p []crew.Peer) { p[0].Probation, p[1].Probation, p[2].IsOff = 4, 2, true }, []float64{0, 1, 0}},
+		"a state that is too new":     {func(p []crew.Peer) { p[0].Work.Asks[0].Base = new(uint64(29)) }, []float64{0, 1, 1}},
+		"one fence, two, and old two": {func(p []crew.Peer) { strike(p[0], 28); strike(p[1], 26, 27); strike(p[2], 25, 26) }, []float64{1, 0, 1}},
+	} {
+		var rates []float64
+		for _, candidate := range muster(&pb.Pipeline{}, c.change).Stages[0] {
+			if candidate.IsExcused || candidate.IsReserve {
+				candidate.Rate = 0
+			}
+			rates = append(rates, candidate.Rate)
+		}
+		if !slices.Equal(rates, c.rates) {
+			t.Errorf("%s: the rates are %v", name, rates)
+		}
+	}
+}
+
+func TestEqualSharesGoAtTheSlowestRate(t *testing.T) {
+	if r := muster(&pb.Pipeline{EqualMicrobatches: true}, func(p []crew.Peer) { p[0].Work.Rate, p[1].Work.Rate = 4, 0.5 }); r.Rate != 1.5 {
+		t.Errorf("the roster is %v", r)
+	}
+}
+
+func TestNoBenchLastsLongerThanSixteenSteps(t *testing.T) {
+	for last, works := range map[uint64]bool{12: true, 13: false} {
+		r := muster(&pb.Pipeline{}, func(p []crew.Peer) {
+			for range 100 {
+				p[0].Judge(last, step.Refusal)
+			}
+		})
+		if r.Stages[0][0].IsReserve == works {
+			t.Errorf("after step %d, the roster is %v", last, r)
+		}
+	}
+}
+
+func TestASwallowerIsFoundInAnyStage(t *testing.T) {
+	seen := func(id uint64, backward bool, count uint32) *pb.Sighting {
+		return &pb.Sighting{Id: id, Backward: backward, Microbatches: count}
+	}
+	// Three stages have one worker each. They have had so many activations and gradients, and the first has counted some.
+	for _, c := range []struct{ second, third, backToSecond, backToFirst, counted, suspect uint32 }{
+		{0, 0, 0, 0, 0, 1}, {5, 2, 2, 2, 2, 2}, {5, 5, 2, 2, 2, 3}, {5, 5, 5, 2, 2, 2}, {9, 9, 9, 9, 2, 1}, {10, 10, 10, 10, 10, 0},
+	} {
+		holders := []crew.Holder{
+			{Sightings: []*pb.Sighting{seen(2, true, c.backToFirst)}},
+			{Sightings: []*pb.Sighting{seen(1, false, c.second), seen(3, true, c.backToSecond)}},
+			{Sightings: []*pb.Sighting{seen(2, false, c.third)}},
+		}
+		for i := range holders {
+			holders[i].SeatView = step.SeatView{Seat: step.Seat{Worker: step.Worker{Peer: uint64(i + 1)}, Number: i + 1}, Stage: i, Owed: 10, Left: 10 - int(c.counted)}
+		}
+		if suspect, _ := crew.WhoStalls(holders); suspect.Peer != uint64(c.suspect) {
+			t.Errorf("%+v: it suspects %d", c, suspect.Peer)
+		}
+	}
+}
+
+func TestTheNeighbourThatAdmitsTheLeastIsTheOtherSuspect(t *testing.T) {
+	holders, sender := make([]crew.Holder, 3), step.Assignment{Seat: step.Seat{Worker: step.Worker{Peer: 1}, Number: 1}}
+	for i, had := range []uint32{3, 4} {
+		link := step.Link{Seat: step.Seat{Number: i + 2}}
+		link.Cells.AddRange(0, 5+10*i)
+		sender.After, holders[i+1].Number, holders[i+1].Sightings = append(sender.After, link), i+2, []*pb.Sighting{{Id: 1, Microbatches: had}}
+	}
+	if suspect, _ := crew.WhoDenies(holders, sender); suspect.Number != 3 {
+		t.Errorf("it suspects %v", suspect)
+	}
+}
