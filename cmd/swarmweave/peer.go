@@ -98,7 +98,7 @@ type peerFlags struct {
 	// Off by default, as a peer that reaches it can keep no more results. Set it on a disk that others need too. Its gain was
 	// not measured (journal/24-hostile-members.md, journal/100-what-the-fixes-cost.md).
 	DiskMB        uint32 `safeguard:"" help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target). If the run has a state, allow 7 of those and 48 vectors, or 144 vectors for a stage's only member. A peer whose limit stops its stage exits, and names the figure. The default is: no limit."`
-	Cores         int    `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
+	Cores         int    `default:"1" help:"Cores for moving bytes. One is enough for a link of 1 Gbit/s. To code a large vector, the peer borrows up to eight more."`
 	StageMemoryMB uint64 `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: the smallest GPU's, or enough without one."`
 	// Off by default, as it opens a port. Turn it on to watch the peer from outside. With it and the progress line an idle peer
 	// took 0.24% of a core in place of 0.16%; its gain was not measured (journal/30-seeing-it.md).

@@ -96,9 +96,9 @@ type Peer struct {
 	unread      atomic.Int32    // files that are being read, or could not be
 	working     context.Context // ends all that is running
 
-	pumpBell, reportBell, clockBell, movedBell chan struct{}
-	taskBells                                  [2]chan struct{} // wake the trainer's calls, by the parity of their steps
-	unfit                                      chan error       // why the peer cannot take part in this run
+	pumpBell, jobBell, reportBell, clockBell, movedBell chan struct{}
+	taskBells                                           [2]chan struct{} // wake the trainer's calls, by the parity of their steps
+	unfit                                               chan error       // why the peer cannot take part in this run
 	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.
 	traced chan struct{}
 
@@ -156,13 +156,14 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	bell := func() chan struct{} { return make(chan struct{}, 1) }
 	p := &Peer{
 		config: config, log: config.Log, credentials: credentials, port: port, results: results,
-		pumpBell: bell(), reportBell: bell(), clockBell: bell(), movedBell: bell(), taskBells: [...]chan struct{}{bell(), bell()},
+		pumpBell: bell(), jobBell: bell(), reportBell: bell(), clockBell: bell(), movedBell: bell(), taskBells: [...]chan struct{}{bell(), bell()},
 		changed: make(chan struct{}), unfit: make(chan error, 1),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, inputs: map[uint64][]*os.File{},
 	}
 	memory := budget.New(cmp.Or(config.MemoryBytes, budget.DefaultBytes))
 	p.makeCore(wrapped{storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)}, p})
 	p.member.HoldWithin(memory)
+	p.member.Delegate(leastDelegatedChunks)
 	p.core.Station.HoldWithin(memory)
 	p.limitDisk()
 	if config.isArchive() {
@@ -223,6 +224,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.watchDisk(work) })
 	p.running.Go(func() { p.keepScrubbing(work) })
 	p.running.Go(func() { p.pump(work) })
+	p.running.Go(func() { p.runCrew(work) })
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })
 	p.running.Go(func() { p.heedNews(work) })

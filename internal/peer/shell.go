@@ -35,6 +35,8 @@ func (p shell) Wake(signal core.Signal) {
 		ring(p.reportBell)
 	case core.PumpDue:
 		ring(p.pumpBell)
+	case core.JobsDue:
+		ring(p.jobBell)
 	case core.CallsDue:
 		p.announce()
 	case core.TasksDue:

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// lentCores are as many as a pass over a vector uses.
-const lentCores = 4
+// lentCores are as many as a pass over a vector uses, or its coding.
+const lentCores = 8
 
 var cores struct {
 	sync.Mutex
@@ -16,7 +16,7 @@ var cores struct {
 
 // Narrow has the whole process run on so many cores, except in a Hurry.
 //
-// A peer does nearly all its work under one lock, so a second core gains little. But with one to spare, Go wakes
+// But for those, a peer does nearly all its work under one lock, so a second core gains little. But with one to spare, Go wakes
 // a thread for every frame that arrives, and that costs as much as the work.
 func Narrow(n int) {
 	cores.Lock()

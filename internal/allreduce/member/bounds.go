@@ -109,29 +109,47 @@ func (s *step) reportErrors(p *pb.Progress) {
 	}
 }
 
+// A ruler is all that it takes to measure a chunk. It needs no lock.
+type ruler struct {
+	coder         quantize.Coding
+	first, length int
+	isExact       bool // a pipeline clips by the norm of just what its trainers get
+}
+
+func (s *step) rulerOf(chunk int, coder quantize.Coding) ruler {
+	return ruler{coder, s.Layout.Start(chunk), s.Layout.Length(chunk), s.Pipelined || s.boundsNorms()}
+}
+
+func (r ruler) decode(on *bench, data []byte) []float32 {
+	on.values = slices.Grow(on.values[:0], r.length)[:r.length]
+	r.coder.Decode(on.values, data, r.first)
+	return on.values
+}
+
 // measure sums a chunk's squares.
-func (s *step) measure(chunk int, data []byte, coder quantize.Coding) float64 {
-	if coder.Bits == quantize.Lossless {
+func (r ruler) measure(on *bench, data []byte) float64 {
+	switch {
+	case r.coder.Bits == quantize.Lossless:
 		return vector.Squares(data)
+	case r.isExact:
+		return quantize.SumSquares(r.decode(on, data))
 	}
-	if !s.Pipelined && !s.boundsNorms() { // a pipeline clips by the norm of just what its trainers get
-		return coder.Bits.Squares(data)
-	}
-	s.values = slices.Grow(s.values[:0], s.Layout.ChunkValues)[:s.Layout.Length(chunk)]
-	coder.Decode(s.values, data, s.Layout.Start(chunk))
-	return quantize.SumSquares(s.values)
+	return r.coder.Bits.Squares(data)
 }
 
 // measureResult is for a chunk that has just been added, and so has mostly been decoded already.
-func (s *step) measureResult(chunk int, data []byte) {
+func (s *step) measureResult(chunk int, data []byte, u *unpacking) {
 	s.result.errors.note(chunk, s.Layout.Bits, data)
 	if s.Layout.Bits.IsRate() && s.MeanCoder(0) != allreduce.ResultCoder(s) {
 		s.measureMeans(chunk)
 	}
-	if d := s.result.decoding; d != nil {
+	switch d := s.result.decoding; {
+	case u != nil && (u.decodes || u.measures):
+		s.resultSquares.note(chunk, u.squares)
+	case d != nil:
 		s.resultSquares.note(chunk, vector.Squares(d.last))
-	} else {
-		s.resultSquares.note(chunk, s.measure(chunk, data, allreduce.ResultCoder(s)))
+	default:
+		s.resultSquares.note(chunk, s.rulerOf(chunk, allreduce.ResultCoder(s)).measure(&s.bench, data))
 	}
 }
 
@@ -142,7 +160,7 @@ func (s *step) measureParts(group, chunk int) {
 			continue
 		}
 		if part, ok := s.part(seat, chunk, s.scratch); ok {
-			s.parts[seat].squares.note(chunk, s.measure(chunk, part, s.PartCoder(seat, chunk)))
+			s.parts[seat].squares.note(chunk, s.rulerOf(chunk, s.PartCoder(seat, chunk)).measure(&s.bench, part))
 		}
 	}
 }

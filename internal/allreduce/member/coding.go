@@ -6,7 +6,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // In a run with a target, the schedule says how every part, mean and result is coded, and it may change its word in
@@ -140,22 +139,4 @@ func (s *step) forgetSums(chunks vector.Set) {
 			r.Forget(chunk)
 		}
 	}
-}
-
-// ownPart appends a chunk of this peer's contribution to buffer, coded as it travels, and returns it.
-func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
-	coder, room := s.PartCoder(s.me, chunk), buffer
-	lossy := coder.Bits != quantize.Lossless
-	if lossy {
-		s.plain = slices.Grow(s.plain, s.input.layout.Size(chunk))
-		room = s.plain
-	}
-	part, ok := s.input.read(chunk, room)
-	if !ok {
-		s.input.refused = errInputChanged.Error()
-	} else if lossy {
-		part = coder.Encode(buffer, quantize.FloatsOf(part), s.Layout.Start(chunk))[len(buffer):]
-		s.ownErrors.note(chunk, coder.Bits, part)
-	}
-	return part, ok
 }

@@ -80,6 +80,9 @@ func TestNothingOutlivesItsCoding(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		codings := []allreduce.Coding{allreduce.Uniform(32), allreduce.Uniform(quantize.MaxRate), allreduce.Uniform(quantize.Rate(3)), allreduce.Uniform(quantize.Rate(2))}
 		s := newQuantizedStage(t, codings...).handIn(0, 1, 2, 3)
+		if seed%2 == 0 {
+			s.delegate(seed)
+		}
 		underWay := map[[2]int][]wire.Frame{}
 		for range random.IntN(3000) {
 			from, to := random.IntN(4), random.IntN(4)
@@ -92,7 +95,7 @@ func TestNothingOutlivesItsCoding(t *testing.T) {
 			case 1, 2, 3:
 				s.follow(m, proto.CloneOf(s.schedule))
 			default:
-				m.Work()
+				s.work(m)
 				if f, ok := m.Next(s.now, uint64(to+1), nil); ok {
 					underWay[way] = append(underWay[way], f)
 				}

@@ -35,17 +35,34 @@ func (r *Result) beginDecoding(storage Storage, coder quantize.Coding) {
 	}
 }
 
-func (r *Result) decode(chunk int, coded []byte) {
+// A decodedChunk has its float32 values, and what guards them.
+type decodedChunk struct {
+	plain    []byte
+	checksum uint32
+	sum      uint64
+}
+
+func newDecodedChunk(plain []byte, first int) decodedChunk {
+	return decodedChunk{plain, vector.Checksum(plain), vector.Sum(plain, first)}
+}
+
+// decode takes a job's unpacking, or nil.
+func (r *Result) decode(chunk int, coded []byte, u *unpacking) {
 	d := r.decoding
 	if d == nil {
 		return
 	}
-	plain := d.decoder.Decode(chunk, coded, d.coder)
-	d.last, d.checksums[chunk], d.sums[chunk] = plain, vector.Checksum(plain), vector.Sum(plain, d.layout.Start(chunk))
+	var decoded decodedChunk
+	if u != nil && u.decodes {
+		decoded = u.decoded
+	} else {
+		decoded = newDecodedChunk(d.decoder.Decode(chunk, coded, d.coder), d.layout.Start(chunk))
+	}
+	d.last, d.checksums[chunk], d.sums[chunk] = decoded.plain, decoded.checksum, decoded.sum
 	if d.checked.Remove(chunk); d.checking != nil {
 		d.checking.rewritten.Add(chunk)
 	}
-	if _, err := d.File.WriteAt(plain, d.layout.Offset(chunk)); err != nil {
+	if _, err := d.File.WriteAt(decoded.plain, d.layout.Offset(chunk)); err != nil {
 		r.dropDecoding()
 	}
 }

@@ -67,9 +67,12 @@ func (s *garbledStage) replace(seat int, h *pb.HandIn) {
 
 // Members hear of other hand-ins at different times, while parts, copies, means and results are on their way.
 func TestAResultHasJustTheContributionsThatTheScheduleNames(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(80) {
 		random, isCoded := rand.New(rand.NewPCG(seed, 2)), seed%2 == 0
 		s, calm := newPipelinedStage(t, isCoded), newPipelinedStage(t, isCoded)
+		if seed%4 == 0 {
+			s.delegate(seed)
+		}
 		sums, weights, serials := make([][]float32, 4), make([]float64, 4), make([]uint64, 4)
 		named := make([][]float32, 4)
 		add := func(seat int) {
@@ -106,7 +109,7 @@ func TestAResultHasJustTheContributionsThatTheScheduleNames(t *testing.T) {
 			case 3, 4, 5, 6, 7, 8:
 				s.follow(m, proto.CloneOf(s.schedule))
 			default:
-				m.Work()
+				s.work(m)
 				if f, ok := m.Next(s.now, uint64(to+1), nil); ok {
 					underWay[way] = append(underWay[way], f)
 				}

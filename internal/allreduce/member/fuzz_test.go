@@ -50,7 +50,8 @@ type garbledStage struct {
 	members  []*member.Member
 	layout   vector.Layout
 	schedule *pb.Schedule
-	lacksOne bool // the last member confirms no result
+	crew     *crew // or nil
+	lacksOne bool  // the last member confirms no result
 }
 
 func newGarbledStage(t *testing.T, dice *garble.Dice) *garbledStage {

@@ -49,6 +49,8 @@ type Member struct {
 	letters   []Letter
 	stirred   bool
 	reading   bool
+
+	leastDelegated int // see Delegate
 }
 
 // New returns a member that has heard nothing yet.
@@ -160,7 +162,7 @@ func (m *Member) Work() bool {
 // Stirred reports whether Work, Next or NextKept may have something new since the last call.
 func (m *Member) Stirred() bool {
 	s := m.open()
-	stirred := m.stirred || (s != nil && len(s.tasks) > 0)
+	stirred := m.stirred || (s != nil && len(s.tasks) > 0 && !s.delegates())
 	for _, g := range m.guests {
 		stirred = g.Stirred() || stirred
 	}
@@ -171,7 +173,7 @@ func (m *Member) Stirred() bool {
 // Owes reports whether Next may have a frame for the peer.
 func (m *Member) Owes(to uint64) bool {
 	stream := m.streamTo(to)
-	return (stream != nil && stream.owes()) || slices.ContainsFunc(m.guests, func(g *guest) bool { return g.Owes(to) })
+	return (stream != nil && m.step.canSend(stream)) || slices.ContainsFunc(m.guests, func(g *guest) bool { return g.Owes(to) })
 }
 
 // Next returns the next frame of the round for a peer. Its payload is appended to buffer.

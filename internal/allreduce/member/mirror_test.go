@@ -32,9 +32,9 @@ func (s *garbledStage) settle(passes func(from, to int, f wire.Frame) bool) {
 			s.members[to].Receive(s.now, uint64(from+1), f)
 		}
 	}
-	for range 100 {
+	for turn := 0; turn < 100 || (s.crew != nil && len(s.crew.running) > 0); turn++ {
 		for from, m := range s.members {
-			m.Work()
+			s.work(m)
 			for _, letter := range m.Letters() {
 				send(from, int(letter.To-1), letter.Frame)
 			}

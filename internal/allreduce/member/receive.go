@@ -144,7 +144,7 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 		s.receiveMean(group, chunk, f)
 	case f.Kind == wire.Result && current:
 		stream.results.Add(chunk)
-		s.finish(chunk, f.Name, f.Payload, nil)
+		s.receiveResult(chunk, f)
 	}
 }
 

@@ -2,30 +2,42 @@ package member
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// An owner computes each chunk twice, from parts that it reads anew. All members get the same bytes from it, so none of them could
-// notice a bit that has flipped in its memory. A chunk that comes out otherwise goes nowhere, and the conflict retries the attempt.
-
 // work takes tasks until one makes progress.
 func (s *step) work() bool {
-	for len(s.tasks) > 0 {
-		t := s.tasks[0]
-		s.tasks = s.tasks[1:]
-		if !s.duty[t.group].Has(t.chunk) || s.finished().Has(t.chunk) {
+	for len(s.tasks) > 0 && !s.delegates() {
+		t, isDue := s.nextTask()
+		if !isDue {
 			continue
 		}
-		reduced := !s.means[t.group].chunks.Has(t.chunk) && s.isReady(t.group, t.chunk) && s.reduce(t.group, t.chunk)
-		if combined := s.combine(t.chunk); reduced || combined {
+		b, progressed := &s.blend, false
+		if s.planReduction(b, t) {
+			s.computeNow(b)
+			progressed = s.keepReduced(b)
+		}
+		if s.planCombination(b, t) {
+			s.computeNow(b)
+			progressed = (b.ok && s.finish(t.chunk, b.tag, b.made[0], b.made[1], nil)) || progressed
+		}
+		if progressed {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *step) nextTask() (t task, isDue bool) {
+	queue := &s.reduced
+	if len(*queue) == 0 {
+		queue = &s.tasks
+	}
+	t, *queue = (*queue)[0], (*queue)[1:]
+	return t, s.duty[t.group].Has(t.chunk) && !s.finished().Has(t.chunk)
 }
 
 // isReady reports whether every member's part of a chunk is here, and no more are to come.
@@ -38,61 +50,63 @@ func (s *step) isReady(group, chunk int) bool {
 	return !s.AwaitsMore
 }
 
-// reduce makes one chunk of a group's mean.
-func (s *step) reduce(group, chunk int) (ok bool) {
-	tag, total := allreduce.NewTag(s.Plan, s.Step, s.Attempt), 0.0
+// tagOf names the hand-ins of a group's members, and adds up their weights.
+func (s *step) tagOf(group int) (name uint64, total float64) {
+	tag := allreduce.NewTag(s.Plan, s.Step, s.Attempt)
 	for _, seat := range s.Members[group] {
 		tag.Member(s.Seats[seat].Id, s.parts[seat].Contribution)
 		total += s.parts[seat].Weight
 	}
-	s.scratch, ok = s.meanOfParts(s.scratch, group, chunk, func(seat int) {
-		if s.boundsNorms() {
-			s.parts[seat].squares.note(chunk, s.mean.LastSquares())
-		}
-		s.measurePart(seat)
-	})
-	if !ok {
-		return false
-	}
-	if s.again, ok = s.meanOfParts(s.again, group, chunk, func(int) {}); !ok {
-		return false
-	}
-	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
-		return false
-	}
-	if !bytes.Equal(s.scratch, s.again) { // only now, as its checksum guards it from here on
-		s.means[group].chunks.Remove(chunk)
-		s.conflict = true
-		return false
-	}
-	if !s.boundsNorms() && !s.mean.IsFinite() {
-		s.measureParts(group, chunk)
-	}
-	s.offerToCoOwners(task{group, chunk})
-	s.sampleParts(group, chunk)
-	return true
+	return tag.Sum(), total
 }
 
-// meanOfParts adds the members' parts in their order, and codes their mean in room. It is empty if none has weight.
-func (s *step) meanOfParts(room []byte, group, chunk int, added func(seat int)) ([]byte, bool) {
-	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
-	hasWeight := false
-	room = slices.Grow(room[:0], s.Layout.Length(chunk)*vector.ValueBytes)
-	for _, seat := range s.Members[group] {
+// planReduction reports whether a chunk of a group's mean can be made, and is still to be. That is empty if no member has weight.
+func (s *step) planReduction(b *blend, t task) bool {
+	if s.means[t.group].chunks.Has(t.chunk) || !s.isReady(t.group, t.chunk) {
+		return false
+	}
+	*b = blend{origin: s.originOf(t.chunk), group: t.group, terms: b.terms[:0], made: b.made, coder: s.MeanCoder(t.group), measures: s.boundsNorms() || s.Guarded}
+	b.tag, b.weight = s.tagOf(t.group)
+	for _, seat := range s.Members[t.group] {
 		if s.parts[seat].Weight == 0 {
 			continue
 		}
-		part, ok := s.part(seat, chunk, room)
-		if !ok || !s.mean.Add(s.PartCoder(seat, chunk), part, s.parts[seat].Weight) {
-			return room, false
+		part := term{key: Key{seat, t.chunk}, coder: s.PartCoder(seat, t.chunk), weight: s.parts[seat].Weight}
+		if seat == s.me {
+			part.own = s.ownChunk(t.chunk)
 		}
-		added(seat)
-		hasWeight = true
+		b.terms = append(b.terms, part)
 	}
-	if !hasWeight {
-		return room, true
+	return true
+}
+
+// keepReduced reports whether the chunk was made, and is sound.
+func (s *step) keepReduced(b *blend) bool {
+	if !b.ok {
+		return false
 	}
-	return s.mean.Append(room, s.MeanCoder(group)), true
+	for _, part := range b.terms {
+		if s.boundsNorms() {
+			s.parts[part.key.Source].squares.note(b.chunk, part.squares)
+		}
+		if s.Guarded {
+			s.sample.AddSquares(part.key.Source, part.squares)
+		}
+	}
+	if !s.keepMean(b.group, b.chunk, allreduce.Contribution{HandIn: b.tag, Weight: b.weight}, b.made[0]) {
+		return false
+	}
+	if !bytes.Equal(b.made[0], b.made[1]) { // only now, as its checksum guards it from here on
+		s.means[b.group].chunks.Remove(b.chunk)
+		s.conflict = true
+		return false
+	}
+	if !s.boundsNorms() && !b.isFinite {
+		s.measureParts(b.group, b.chunk)
+	}
+	s.offerToCoOwners(task{b.group, b.chunk})
+	s.sampleParts(b.group, b.chunk)
+	return true
 }
 
 // part needs room for this peer's own.
@@ -100,12 +114,7 @@ func (s *step) part(seat, chunk int, room []byte) ([]byte, bool) {
 	if seat == s.me {
 		return s.ownPart(chunk, room[:0])
 	}
-	part, ok := s.store.Get(Key{seat, chunk})
-	if !ok {
-		s.parts[seat].chunks.Remove(chunk)
-		s.tell(seat, wire.Lost)
-	}
-	return part, ok
+	return s.stored(Key{seat, chunk})
 }
 
 func meanKey(group, chunk int) Key { return Key{-1 - group, chunk} }
@@ -141,60 +150,36 @@ func (s *step) groupMean(group, chunk int) ([]byte, bool) {
 	return nil, false
 }
 
-// combine finishes a chunk once every group's mean is here. The owners in all groups get the same bits.
-func (s *step) combine(chunk int) bool {
+// planCombination reports whether every group's mean of a chunk is here. The owners in all groups get the same bits from them.
+func (s *step) planCombination(b *blend, t task) bool {
+	*b = blend{origin: s.originOf(t.chunk), group: t.group, terms: b.terms[:0], made: b.made, coder: allreduce.ResultCoder(s)}
 	tag := allreduce.NewTag(s.Plan, s.Step, s.Attempt)
-	var weighty []int
 	for group, held := range s.means {
 		if !s.HasMembers(group) {
 			continue
 		}
-		if !held.chunks.Has(chunk) {
+		if !held.chunks.Has(t.chunk) {
 			return false
 		}
 		tag.Group(held.HandIn)
 		if held.Weight > 0 {
-			weighty = append(weighty, group)
+			b.terms = append(b.terms, term{key: meanKey(group, t.chunk), coder: s.MeanCoder(group), weight: held.Weight})
 		}
 	}
-	if len(weighty) == 0 {
-		return false // there is no average; the conductor will say so
-	}
-	var ok bool
-	if s.scratch, ok = s.meanOfGroups(s.scratch[:0], weighty, chunk); !ok {
-		return false
-	}
-	s.again, ok = s.meanOfGroups(s.again[:0], weighty, chunk)
-	return ok && s.finish(chunk, tag.Sum(), s.scratch, s.again)
+	b.tag, b.isCopy = tag.Sum(), len(b.terms) == 1 && b.terms[0].coder == b.coder
+	return len(b.terms) > 0 // or there is no average, and the conductor will say so
 }
 
-// meanOfGroups appends a chunk of the result to room.
-func (s *step) meanOfGroups(room []byte, weighty []int, chunk int) ([]byte, bool) {
-	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
-	for _, group := range weighty {
-		mean, ok := s.groupMean(group, chunk)
-		if !ok {
-			return room, false
-		}
-		if len(weighty) == 1 && s.MeanCoder(group) == allreduce.ResultCoder(s) {
-			return append(room, mean...), true
-		}
-		if !s.mean.Add(s.MeanCoder(group), mean, s.means[group].Weight) {
-			return room, false
-		}
-	}
-	return s.mean.Append(room, allreduce.ResultCoder(s)), true
-}
-
-// finish adds a chunk to the result, and passes it on if this peer owns it. One that was made here comes with its second computation.
-func (s *step) finish(chunk int, tag uint64, data, again []byte) bool {
+// finish adds a chunk to the result, and passes it on if this peer owns it. One that was made here comes with its second computation,
+// and one from a job with its unpacking.
+func (s *step) finish(chunk int, tag uint64, data, again []byte, u *unpacking) bool {
 	if s.result == nil {
 		result, err := newResult(s.member.storage, s.Layout, s.Step, allreduce.CodedTag(tag, s.CodingsTag()))
 		if s.failed(err) {
 			s.dropDrafts(anyDraft) // they may be in its way
 			return false
 		}
-		if s.result, result.membership = result, tag; s.isQuantized() && !s.Layout.IsPlain() && s.IsMember(s.me) && !s.member.cache.decodesLate {
+		if s.result, result.membership = result, tag; s.decodesEarly() {
 			result.beginDecoding(s.member.storage, allreduce.ResultCoder(s))
 		}
 	}
@@ -202,7 +187,7 @@ func (s *step) finish(chunk int, tag uint64, data, again []byte) bool {
 		s.conflict = true
 		return false
 	}
-	if s.result.have.Has(chunk) || s.failed(s.result.add(chunk, data)) {
+	if s.result.have.Has(chunk) || s.failed(s.result.addUnpacked(chunk, data, u)) {
 		return false
 	}
 	if again != nil && !bytes.Equal(data, again) { // only now, as the fingerprint guards it from here on
@@ -212,7 +197,7 @@ func (s *step) finish(chunk int, tag uint64, data, again []byte) bool {
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
 	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data) {
-		s.measureResult(chunk, data)
+		s.measureResult(chunk, data, u)
 	}
 	s.sampleResult(chunk, data)
 	s.conflict = s.conflict || !s.bearsOut(chunk)

@@ -78,7 +78,9 @@ func (r *Result) matches(receipt *pb.Receipt) bool {
 var errFalse = errors.New("the chunk is not the vector's")
 
 // add stores a chunk that the result lacks.
-func (r *Result) add(chunk int, data []byte) error {
+func (r *Result) add(chunk int, data []byte) error { return r.addUnpacked(chunk, data, nil) }
+
+func (r *Result) addUnpacked(chunk int, data []byte, u *unpacking) error {
 	if r.fingerprint.Add(chunk, data); r.index != nil && r.fingerprint.Hash(chunk) != r.index.hash(chunk) {
 		return errFalse
 	}
@@ -86,7 +88,7 @@ func (r *Result) add(chunk int, data []byte) error {
 	if r.isRefused = err != nil; r.isRefused {
 		return err
 	}
-	r.decode(chunk, data)
+	r.decode(chunk, data, u)
 	r.have.Add(chunk)
 	if r.missing--; r.whole() {
 		again := r.name()

@@ -42,13 +42,6 @@ func (s *step) buffer(which, chunk int) []float32 {
 	return s.sample.values[which][:s.Layout.Length(chunk)]
 }
 
-// measurePart is for every part that has just gone into a mean.
-func (s *step) measurePart(seat int) {
-	if s.Guarded {
-		s.sample.AddSquares(seat, s.mean.LastSquares())
-	}
-}
-
 // sampleParts is for a chunk that this peer has just reduced.
 func (s *step) sampleParts(group, chunk int) {
 	if !s.Guarded || !s.sample.has(chunk, len(s.dutyOrder), leastOwnedSample) {

@@ -9,11 +9,10 @@ import (
 
 // next takes the neighbour's next frame from its queues.
 func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame, ok bool) {
-	for !ok && stream.owes() {
+	for !ok && s.canSend(stream) {
 		switch {
 		case s.isPartsTurn(stream):
-			f, ok = s.partFrame(stream, stream.partQueue[0], buffer)
-			stream.partQueue = stream.partQueue[1:]
+			f, ok = s.partFrame(stream, buffer)
 		case len(stream.replyQueue) > 0:
 			f, ok = s.replyFrame(stream, stream.replyQueue[0], buffer)
 			stream.replyQueue = stream.replyQueue[1:]
@@ -45,23 +44,30 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 // its duties as an owner.
 func (s *step) isPartsTurn(stream *stream) bool {
 	const lead = 0.1
-	if len(stream.partQueue) == 0 || len(stream.replyQueue) == 0 || s.Attempt > 1 || s.partsFirst {
-		return len(stream.partQueue) > 0
+	if isReady := s.hasPartReady(stream); !isReady || len(stream.replyQueue) == 0 || s.Attempt > 1 || s.partsFirst {
+		return isReady
 	}
 	return s.TurnOf(stream.partQueue[0]) < s.TurnOf(stream.replyQueue[0].chunk)+lead
 }
 
-func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, bool) {
+func (s *step) partFrame(stream *stream, buffer []byte) (wire.Frame, bool) {
+	chunk, coded := s.nextPart(stream)
 	if s.input == nil {
 		return s.previewFrame(stream, chunk, buffer)
 	}
 	f := wire.Frame{Kind: wire.Part, Chunk: uint32(chunk), Name: s.input.HandIn, Weight: s.input.Weight}
 	switch {
-	case stream.parts.Has(chunk) || stream.results.Has(chunk):
+	case stream.has(chunk):
 		return f, false
 	case s.finished().Has(chunk) && s.Moved.Has(chunk):
 		// The chunk has a new owner. The same bytes can spare it the work, and a dead member's part.
 		return s.resultFrame(stream, chunk, buffer)
+	case coded != nil:
+		if s.noteCoded(coded.ownChunk, coded.part, coded.ok); coded.ok {
+			stream.parts.Add(chunk)
+		}
+		f.Payload, f.Checksum = append(buffer, coded.part...)[len(buffer):], coded.checksum
+		return f, coded.ok
 	}
 	part, ok := s.ownPart(chunk, buffer)
 	if ok {

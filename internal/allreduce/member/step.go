@@ -7,7 +7,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A step is one round under one plan. Parts outlive its attempts; means and the result do not.
@@ -44,15 +43,21 @@ type step struct {
 	mirrorDuty    []vector.Set // by group: the chunks that this peer mirrors
 	mirrorStreams []*stream    // to this peer's own mirrors
 
-	duty           []vector.Set // by group: the chunks that this peer owns
-	dutyOrder      []task
-	tasks          []task // chunks that may have become ready
-	lostTasks      []task // whose mean the part store lost; they wait for a tick, as it may lose them again
-	sweptAt        time.Time
-	mean           quantize.Mean
-	scratch, plain []byte
-	again          []byte // the second computation of a chunk
-	values         []float32
+	duty      []vector.Set // by group: the chunks that this peer owns
+	dutyOrder []task
+	tasks     []task // chunks that may have become ready
+	lostTasks []task // whose mean the part store lost; they wait for a tick, as it may lose them again
+	sweptAt   time.Time
+	bench
+	blend   blend
+	scratch []byte
+
+	// These are for jobs.
+	busy        map[task]bool
+	reduced     []task // whose combinations come before other tasks
+	arrivals    []*arrival
+	ahead       map[int]*codedAhead // by chunk, under the present schedule and input
+	mayCodeMore bool
 }
 
 // A pile is the chunks in the part store that came from one member, or from one group.
@@ -71,7 +76,7 @@ func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *st
 	return &step{
 		member: m, me: me, begun: now, store: m.storage.NewPartStore(),
 		parts: make([]pile, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
-		Schedule: schedule,
+		Schedule: schedule, busy: map[task]bool{}, ahead: map[int]*codedAhead{},
 	}
 }
 

@@ -28,6 +28,7 @@ type stream struct {
 	ownCopies, theirCopies vector.Set
 	mirroring
 	partQueue  []int
+	partsAhead int    // how many of those have been offered to jobs
 	replyQueue []task // means and results, in the order in which they became ready
 
 	standInQueue []int    // other owners' results, to be sent from the end
@@ -38,7 +39,12 @@ type stream struct {
 	reminders                   int
 }
 
-func (t *stream) owes() bool { return t.owesRound() || t.copiesWaiting() > 0 }
+func (s *step) canSend(t *stream) bool {
+	return s.hasPartReady(t) || len(t.replyQueue)+len(t.standInQueue)+t.copiesWaiting() > 0
+}
+
+// has reports whether the neighbour needs no part of a chunk.
+func (t *stream) has(chunk int) bool { return t.parts.Has(chunk) || t.results.Has(chunk) }
 
 // owesRound leaves out the copies, for which nobody waits.
 func (t *stream) owesRound() bool { return len(t.partQueue)+len(t.replyQueue)+len(t.standInQueue) > 0 }
@@ -52,10 +58,11 @@ func (s *step) stream(seat int) *stream {
 
 // routeAll works out afresh who is owed what.
 func (s *step) routeAll() {
+	clear(s.ahead)
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.theirs, stream.shared, stream.theirMeans, stream.ownCopies, stream.theirCopies = nil, nil, nil, nil, nil
-			stream.partQueue, stream.replyQueue, stream.standInQueue, stream.standInFor = nil, nil, nil, nil
+			stream.partQueue, stream.replyQueue, stream.standInQueue, stream.standInFor, stream.partsAhead = nil, nil, nil, nil, 0
 			stream.given, stream.taken = nil, nil
 			stream.unqueueCopies()
 		}
@@ -92,6 +99,7 @@ func (s *step) routeAll() {
 // route queues all that is ready for one neighbour. What it already has is skipped when its turn comes.
 func (s *step) route(stream *stream) {
 	stream.partQueue, stream.replyQueue, s.member.stirred = nil, nil, true
+	stream.partsAhead, s.mayCodeMore = 0, true
 	if !s.Works(s.me) || !s.Works(stream.seat) {
 		return
 	}

@@ -37,7 +37,7 @@ func (m *oneBadRead) Get(key member.Key) ([]byte, bool) {
 
 // agreedDigest plays a round of four, in which the first has such memory, and retries as a conductor would. Any whole result of a
 // single group must be the one that they come to agree on, as the owner may die before it can report a conflict.
-func agreedDigest(t *testing.T, bits, groups uint32, memory *oneBadRead) []byte {
+func agreedDigest(t *testing.T, bits, groups uint32, delegates bool, memory *oneBadRead) []byte {
 	const chunkValues = 256
 	schedule := &pb.Schedule{Epoch: 1, Plan: 1, Step: 1, Values: quantizedValues, ResultBits: bits}
 	s := &garbledStage{T: t, now: time.Unix(1e9, 0), schedule: schedule}
@@ -49,6 +49,9 @@ func agreedDigest(t *testing.T, bits, groups uint32, memory *oneBadRead) []byte 
 	}
 	for group := range groups {
 		schedule.Slices = append(schedule.Slices, &pb.Slice{Group: group, Owner: uint64(group + 1), To: uint32(allreduce.LayoutOf(schedule, chunkValues).Chunks())})
+	}
+	if delegates {
+		s.delegate(1)
 	}
 	var digests [][]byte
 	for range 2 {
@@ -79,15 +82,16 @@ func agreedDigest(t *testing.T, bits, groups uint32, memory *oneBadRead) []byte 
 }
 
 func TestNoBitThatFlipsInAnOwnersMemoryChangesTheResult(t *testing.T) {
-	for _, bits := range []uint32{0, uint32(quantize.FourBits)} {
+	for i, bits := range []uint32{0, uint32(quantize.FourBits), uint32(quantize.FourBits)} {
+		delegates := i == 2
 		for _, groups := range []uint32{1, 2} {
 			sound := &oneBadRead{}
-			want := agreedDigest(t, bits, groups, sound)
+			want := agreedDigest(t, bits, groups, delegates, sound)
 			if sound.readsLeft == 0 {
 				t.Fatal("the owner reads nothing")
 			}
 			for read := range -sound.readsLeft {
-				if got := agreedDigest(t, bits, groups, &oneBadRead{readsLeft: read + 1}); !bytes.Equal(got, want) {
+				if got := agreedDigest(t, bits, groups, delegates, &oneBadRead{readsLeft: read + 1}); !bytes.Equal(got, want) {
 					t.Errorf("with %d bits and %d groups, all agree on a wrong result after a flip in read %d", bits, groups, read)
 				}
 			}

@@ -84,6 +84,8 @@ const (
 	ReportDue Signal = iota
 	// PumpDue calls for Pump, until that has nothing to do.
 	PumpDue
+	// JobsDue calls for Exchange, from as many cores as there are. It comes only to a host whose member delegates.
+	JobsDue
 	// CallsDue calls for the Advance of every call, and the Tend of all holdings.
 	CallsDue
 	// TasksDue calls for the Advance of the calls that do tasks.
@@ -163,6 +165,9 @@ func (c *Core) Settle(now time.Time) {
 	}
 	if c.Member.Stirred() {
 		c.host.Wake(PumpDue)
+	}
+	if c.Member.HasJob() {
+		c.host.Wake(JobsDue)
 	}
 	if result := c.Member.Holding(); result != c.holding {
 		c.holding = result

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -50,6 +51,14 @@ func (c *Core) Pump(now time.Time) (isAtWork bool, wake time.Time) {
 	c.Member.Stirred() // by the pump itself, which is awake
 	c.Settle(now)
 	return reduced || sentParcel || sentChunks, wake
+}
+
+// Exchange takes a job that has run, or is empty, and reports whether it has filled that again.
+func (c *Core) Exchange(now time.Time, job *member.Job) (hasJob bool) {
+	job.End()
+	hasJob = c.Member.Take(job)
+	c.Settle(now)
+	return hasJob
 }
 
 // sendChunks makes the pacer's next write, or says when there may be one.
