@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, changes, controls, excerpts, guests, ledger, noise, outage, overlap, recipe, rounds, training
+from rules import admission, changes, controls, excerpts, guests, ledger, noise, outage, overlap, recipe, repairs, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -87,7 +87,8 @@ OF_MICROBATCHES = {
     changes.samples_are_numbered_once: lambda e, call, r: backward(e, call).update(microbatches_before=1),
     overlap.one_base: lambda e, call, r: [c["state"].update(step=r["step"] - 3) for c in e["call"] if c["id"] == call["passes"]],
     overlap.true_repeats: lambda e, call, r: e["task"][0].update(repeat=True),
-    overlap.dealt_again_once: lambda e, call, r: e.update(task=e["task"] * (2 + e["settings"][0]["repeats"])),
+    repairs.true_contributions: lambda e, call, r: r["members"][0].update(contributions=[{"serial": 1, "weight": 1}] * 2),
+    repairs.no_step_is_lost: lambda e, call, r: (e.update(repairable=[ALWAYS]), r.update(lost_microbatches=1)),
     overlap.one_batch: lambda e, call, r: backward(e, call).update(microbatch=10**9),
     overlap.true_losses: lambda e, call, r: r.update(lost_microbatches=r.get("lost_microbatches", 0) + 1),
     overlap.activations_within_their_error: lambda e, call, r: backward(e, call).update(error=1),
@@ -129,6 +130,7 @@ def blind_rules(entries):
 def report(name, entries, more_rules=()):
     """Prints the verdict, and returns whether anything was broken."""
     excerpts.unfold(entries)
+    repairs.fold(entries)
     record = Record(entries)
     found = [f"{rule.__name__}: {line}" for rule in (*lies_for(record.settings), *more_rules) for line in dict.fromkeys(rule(record))]
     found += [f"{rule} missed a planted lie" for rule in blind_rules(entries)]
@@ -150,6 +152,8 @@ def report(name, entries, more_rules=()):
         "saves broken off": sum(c["streamed"] < c["bytes"] for c in record.calls if "streamed" in c),
         "tasks": len(record.entries["task"]),
         "repeats": sum(t.get("repeat", False) for t in record.entries["task"]),
+        "repairs": sum(len(r.get("repairs", [])) for r in record.commits),
+        "folded": sum(len(m.get("contributions", [])) > 1 for r in record.commits for m in r["members"]),
         "computed ahead": sum(record.base_of(r["step"]) == r["step"] - 2 for r in record.commits),
         "parts under a bit": sum(m["coding"][0].get("rate", 1) < 1 for r in record.commits for m in r["members"] if m["weight"] and "coding" in m),
         "plans with resting peers": sum("idled" in plan for plan in record.plans.values()),

@@ -60,7 +60,7 @@ class Learner(Trainer):
                 time.sleep(COMPUTE_S)
 
     def call(self, request, sent, *rest):
-        if request["op"] in ("average", "save", "pipeline", *["catch_up"] * self.at_archive) and request["state"]:
+        if request["op"] in ("average", "contribute", "result", "save", "pipeline", *["catch_up"] * self.at_archive) and request.get("state"):
             digest = arithmetic.digest(self.weights)
             sketch = [{"name": "weights", "tolerance": 0, "values": list(bytes.fromhex(digest)[:8])}]
             request, sent = request | {"sketch": sketch}, sent | {"weights": digest}

@@ -33,6 +33,9 @@ class Record:
         for call in self.calls:
             if call["op"] == "average":
                 self.hand_ins[call["name"], call["step"]].append(call)
+        self.tasks = collections.defaultdict(list)  # by call
+        for task in self.entries["task"]:
+            self.tasks[task["call"]].append(task)
         self.known_at = {}  # when a trainer first heard of each outcome
         for call in sorted(self.told, key=lambda c: c["replied_at"]):
             self.known_at.setdefault(key(call["reply"]["receipt"]), call["replied_at"])
@@ -50,6 +53,11 @@ class Record:
                 self.replay(receipt)
 
     def gradient(self, call):
+        if folded := call.get("folded"):
+            weight, values = folded[0]["weight"], self.gradient(folded[0])
+            for more in folded[1:]:
+                weight, values = coding.mean([(weight, values), (more["weight"], self.gradient(more))])
+            return values
         return call.get("scale", 1) * arithmetic.gradient(call["seed"], self.settings.values, call.get("changed"))
 
     def replay(self, receipt):
@@ -78,7 +86,8 @@ class Record:
         for m in receipt["members"]:
             calls = self.hand_ins[m["name"], receipt["step"]]
             calls = [c for c in calls if c["valid"] and c["weight"] == claimed(m)]
-            choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
+            calls = [c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]]
+            choices.append(calls or [{"seed": 0}] * self.is_idle(m))
         for chosen in itertools.product(*choices) if coding.is_sound(receipt, self.settings.target_s > 0) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
             digest, file, values = coding.result(receipt, inputs)
@@ -96,6 +105,16 @@ class Record:
         self.coded[key(receipt)], self.as_file[key(receipt)] = digest, arithmetic.file_digest(file)
         self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
         self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
+
+    def is_idle(self, member):
+        """In a pipeline, a peer without microbatches is a member though its trainer has handed nothing in."""
+        return self.settings.microbatches > 0 and not member["weight"]
+
+    def summed(self, call):
+        """Returns the backward passes that went into a hand-in."""
+        sums = call.get("sums") or [[call["passes"], 0]]
+        tasks = (t for passes, number in sums for t in self.tasks[passes] if t.get("sum", 0) == number)
+        return [t for t in tasks if t["event"] == "backward" and not t.get("repeat")]
 
     def sent(self, receipt, member):
         """Returns the calls that could be a member's contribution."""

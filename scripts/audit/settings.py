@@ -22,7 +22,8 @@ class Settings:
     noise: float = 0
     microbatches: int = 0
     overlap: bool = False
-    repeats: bool = False  # its trainers take microbatches that are dealt again
+    repeats: bool = False  # its trainers take passes that must not count
+    contributes: bool = False  # they also hand a sum in whenever they are asked, and not once
     coded_activations: bool = False
     outputs: bool = False  # results are decoded into the trainers' inputs
     stateful: bool = False

@@ -1,5 +1,6 @@
 """Trainers with microbatches, which follow the loops of docs/local-api.md: without overlap, and with it."""
 
+import collections
 import contextlib
 import json
 import socket
@@ -25,21 +26,44 @@ class Stage(Learner):
     """Answers each task with fresh random bytes, so that the judge can follow a microbatch from peer to peer."""
 
     in_a_task: Any = None  # called once
-    when_released = None  # called once, as it hands in before the rest of its stage
+    when_released = None  # called once, as it contributes
+
+    def train(self) -> None:
+        self.inputs: dict[int, contextlib.ExitStack] = collections.defaultdict(contextlib.ExitStack)
+        self.given_up: set[int] = set()  # the steps whose requests are being ended
+        super().train()
 
     def work(self, step: int) -> Json:
         return self.hand_in(self.passes(step))
 
     def passes(self, step: int, on_connected: Any = None) -> Json:
         request = {"op": "pipeline", "step": step, "state": self.state, "repeats": self.settings.repeats}
-        return self.call(request, {}, None, on_connected)
+        return self.call(request | {"contributes": self.settings.contributes}, {"sums": 0}, None, on_connected)
+
+    def contribute(self, passes: Json, event: Json) -> bool:
+        """Hands the open sum in, once the step before is applied. Says whether that was accepted."""
+        step, seed = passes["step"], self.random.getrandbits(60)
+        while self.state and self.state["step"] + 1 < step:
+            if step in self.given_up:
+                return False
+            time.sleep(0.01)
+        self.await_turn(step)
+        spoil, vector = self.once("before_hand_in", step), self.scale * arithmetic.gradient(seed, self.settings.values)
+        path = self.inputs[step].enter_context(self.input_file(spoil(vector) if spoil else vector.tobytes()))
+        request = {"op": "contribute", "step": step, "serial": event["serial"], "weight": event["tally"]["finished"]}
+        sent = {"seed": seed, "scale": self.scale, "valid": not spoil, "passes": passes["id"], "sum": passes["sums"], "early": True}
+        passes["sums"] += 1
+        self.once("when_released")
+        return bool(self.state) and "accepted" in self.call(request | {"input": str(path), "state": self.state}, sent)
 
     def hand_in(self, call: Json) -> Json:
+        for step in [step for step in list(self.inputs) if step < call["step"]]:
+            self.inputs.pop(step).close()
         if not (tally := call.get("reply", {}).get("tally")):
             return {}
-        if early := tally.get("early", False):
-            self.once("when_released")
-        return self.average(call["step"], weight=tally["finished"], passes=call["id"], early=early)
+        if self.settings.contributes:
+            return self.call({"op": "result", "step": call["step"], "state": self.state}, {"began_at": call["sent_at"]})
+        return self.average(call["step"], weight=tally["finished"], passes=call["id"], early=tally.get("early", False))
 
     def answer(self, call: Json, event: str, task: Json, lines: BinaryIO) -> bytes:
         received = lines.read(task["bytes"])
@@ -51,7 +75,7 @@ class Stage(Learner):
         if self.settings.coded_activations:
             seen["error"] = activations.error(received) if received else 0
             line |= {"took_s": self.settings.task_s, "beside_s": self.settings.task_s}  # so it gets tasks ahead
-        self.note("task", {"call": call["id"], "step": call["step"], "event": event, **task, **seen})
+        self.note("task", {"call": call["id"], "sum": call["sums"], "step": call["step"], "event": event, **task, **seen})
         self.once("in_a_task")
         time.sleep(self.settings.task_s)
         return json.dumps({"bytes": len(output), **line}).encode() + b"\n" + output
@@ -128,8 +152,10 @@ class Overlapping(Stage):
         super().exit()
 
     def give_up(self, steps: list[int]) -> None:
+        self.given_up.update(steps)
         for step in steps:
             self.open.pop(step).give_up()
+        self.given_up.clear()
 
 
 def kind_of_trainer(settings: Settings) -> type:

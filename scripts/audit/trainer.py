@@ -76,6 +76,9 @@ class Trainer:
                         break
                     if "task" in reply:
                         conn.sendall(self.answer(call, reply["event"], reply["task"], lines))
+                    elif reply["event"] == "contribute":
+                        if not self.contribute(call, reply):
+                            break
                     elif reply["event"] == "accepted":
                         call.update(accepted=reply["hand_in"], accepted_at=time.time())
                         self.once("when_accepted", call["step"])
@@ -108,8 +111,8 @@ class Trainer:
             except FileNotFoundError:
                 call["vanished"] = self.peer.process is not None and self.peer.life == life
         call.update(reply=reply, replied_at=replied_at, step=call["step"] or reply.get("receipt", {}).get("step", 0))
-        if call["op"] == "average" and "got" in call:
-            self.complete_at = call["sent_at"]
+        if "got" in call and (call["op"] == "average" or "hand_in" in reply and self.settings.contributes):
+            self.complete_at = call.get("began_at", call["sent_at"])
             self.once("after_reply", call)
 
     def result(self, step):

@@ -44,7 +44,7 @@ def true_weights(record):
 
 def true_average(record):
     for r in record.commits:
-        if strangers := [m["name"] for m in r["members"] if not record.sent(r, m)]:
+        if strangers := [m["name"] for m in r["members"] if not record.sent(r, m) and not record.is_idle(m)]:
             yield f"{key(r)} counts what {strangers} never handed in, or what had to be refused"
         elif record.coded.get(key(r)) != r["digest"]:
             yield f"{key(r)} is not the average of its members"
@@ -84,12 +84,12 @@ def told_the_truth(record):
     for call in record.told:
         reply, who = call["reply"], f"{call['name']}, step {call['step']}"
         counted = [m["hand_in"] for m in reply["receipt"]["members"] or [] if m["name"] == call["name"]]
-        if call["op"] == "average" and "result" in reply and reply["hand_in"] not in counted:
+        if call["op"] == "average" and "result" in reply and reply.get("hand_in") not in counted and not record.is_idle(call):
             yield f"{who}: told of success, but not counted"
         if reply.get("error", {}).get("code") == "dropped" and call.get("hand_in") in counted and call["weight"]:
             yield f"{who}: told that it was dropped, but counted"
     for (name, step), calls in record.hand_ins.items():
-        standing = [c for c in calls if "accepted" in c and not is_void(record, c, calls)]
+        standing = [c for c in calls if "accepted" in c and "serial" not in c and not is_void(record, c, calls)]
         for life in {c["life"] for c in standing}:
             if len({c["accepted"] for c in standing if c["life"] == life}) > 1:
                 yield f"{name}, step {step}: the first hand-in did not stand"
@@ -138,7 +138,7 @@ def overruns(record, timed, allowed_s):
 
 
 def clock_starts(calls):
-    """The clock does not run from the hand-in of a released peer, as the others compute on, nor from an earlier edition's."""
+    """The clock does not run from a contribution, as the others compute on, nor from an earlier edition's."""
     calls = sorted((c for c in calls if "accepted_at" in c), key=lambda c: c["accepted_at"])
     calls = [c for c in calls if c.get("edition") == calls[-1].get("edition")]
     return [c["accepted_at"] for c in calls if not c.get("early")] or sorted(c["accepted_at"] for c in calls)[-1:]
@@ -218,6 +218,9 @@ def no_extra_time(record):
 def waits_for_stages(record):
     """Yields each step of a pipeline, and its time with a leader from the end of its microbatches, which is last in stage 0."""
     ends = collections.defaultdict(list)
+    for r in record.commits:  # a request that contributes lasts until the decision
+        if contributed := [c["sent_at"] for m in r["members"] for c in record.sent(r, m) if "serial" in c and not r["stage"]]:
+            ends[r["step"]].append(max(contributed))
     for call in record.calls:
         if (tally := call.get("reply", {}).get("tally")) and call["state"] and not tally.get("early"):
             if call["state"]["step"] > record.base_of(call["step"]):
@@ -282,7 +285,7 @@ def took_work_along(record, step, suspects):
     dropped = {d["name"] for (_, at), r in record.receipts.items() if at == step for d in r.get("dropped", [])}
     theirs = [c for c in record.calls if c["step"] == step and c["name"] in dropped & set(suspects)]
     calls = {c["id"] for c in theirs if not record.settings.repeats or "tally" in c.get("reply", {})}
-    return any(task["call"] in calls for task in record.entries["task"])
+    return not record.settings.contributes and any(task["call"] in calls for task in record.entries["task"])
 
 
 def nobody_else_is_dropped(record):

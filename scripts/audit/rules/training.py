@@ -144,13 +144,6 @@ def true_norm(record):
             yield f"{key(r)} has the norm {r.get('norm')}, and not {math.sqrt(sum(squares))}"
 
 
-def tasks_by_call(record):
-    tasks = collections.defaultdict(list)
-    for task in record.entries["task"]:
-        tasks[task["call"]].append(task)
-    return tasks
-
-
 def true_path(record):
     """An activation comes from the stage before, and a gradient answers that very activation, all under one plan."""
 
@@ -159,7 +152,7 @@ def true_path(record):
 
     activations = {(*place(t, 1), t["out"]) for t in record.entries["task"] if t["event"] == "forward"}
     passes = []
-    for tasks in tasks_by_call(record).values():
+    for tasks in list(record.tasks.values()):
         kept = {}
         for task in tasks:
             for microbatch in task.get("forget", []):
@@ -180,12 +173,11 @@ def true_path(record):
 
 
 def microbatches_count_once(record):
-    tasks = tasks_by_call(record)
     for r in record.commits:
         counted = collections.Counter()
         for m in r["members"]:
             for call in record.sent(r, m)[:1] if m["weight"] else []:
-                done = [t for t in tasks[call["passes"]] if t["event"] == "backward" and not t.get("repeat")]
+                done = record.summed(call)
                 counted.update(t["microbatch"] for t in done)
                 if len(done) != claimed(m) or {(t["plan"], t["stage"]) for t in done} != {(r["plan"], r["stage"])}:
                     yield f"{key(r)}: the weight of {m['name']} is not its backward passes in that plan and stage"

@@ -97,6 +97,15 @@ SWARMS = {
         Settings(**OVERLAP, **NOISE, coded_activations=True, link_share=0.25, build="heavy"),
         [training.a_calm_pipeline, overlap.deaths_in_two_steps, plans.mayhem],
     ),
+    "repairs": (Settings(**OVERLAP | {"stages": 2, "peers": 8}, contributes=True, task_s=0.02), [overlap.the_lost_are_repaired]),
+    "repairs-noise": (
+        Settings(**OVERLAP | {"overlap": False}, noise=0.05, contributes=True, task_s=0.02),
+        [overlap.the_lost_are_repaired, plans.mayhem],
+    ),
+    "repairs-overlap": (
+        Settings(**OVERLAP, contributes=True, task_s=0.03),
+        [overlap.aborts_void_the_next_step, overlap.deaths_in_two_steps, overlap.leaders_lost_in_two_steps, plans.mayhem],
+    ),
     "repeats": (Settings(**DEALING | {"overlap": False}), [overlap.the_dead_are_dealt_again]),
     "repeats-anew": (Settings(**DEALING), [overlap.trainers_begin_anew, plans.mayhem]),
     "repeats-overlap": (Settings(**DEALING), [overlap.the_dead_are_dealt_again]),
@@ -291,7 +300,7 @@ SWARMS = {
         Settings(build="spoiler", stages=3, peers=12, link_share=0.1, in_step=True, dialable=(3, 4)),
         [drafts.a_spoiler_is_revoked_in_a_hiccup],
     ),
-    "released": (Settings(stateful=True, stages=2, peers=4, microbatches=32, task_s=0.12), [early.faults_after_a_release]),
+    "released": (Settings(stateful=True, stages=2, peers=4, microbatches=32, task_s=0.12, contributes=True), [early.faults_after_a_release]),
     "thrift": (
         Settings(build="heavy", stateful=True, stages=2, peers=8, microbatches=24, names_history=True, archive=True),
         [training.late_joiners, disks.everything_dies, archive.wiped_ahead_of_the_archive, archive.the_run_just_ends],

@@ -131,3 +131,22 @@ def trainers_begin_anew(s: Swarm) -> None:
             s.random.choice(s.others(quitter)).peer.kill()
         s.await_commit([quitter])
         s.settle()
+
+
+def the_lost_are_repaired(s: Swarm) -> None:
+    """One volunteer at a time dies with a task or with its sum, pauses, or spoils that sum."""
+    with s.during("repairable"):
+        for hook, how in ("in_a_task", "kill"), ("when_released", "kill"), ("when_accepted", "pause"), ("before_hand_in", ""):
+            struck, workers = threading.Lock(), s.at_work()
+
+            def strike(trainer: Stage, how: str = how, struck: threading.Lock = struck) -> object:
+                if not struck.acquire(blocking=False):
+                    return None
+                return getattr(trainer.peer, how)() if how else end_in_nan
+
+            for trainer in workers:
+                setattr(trainer, hook, lambda *_, trainer=trainer, strike=strike: strike(trainer))
+            wait_for("a trainer at its work", struck.locked)
+            for _ in range(2):
+                s.await_commit([])
+            s.settle()
