@@ -51,7 +51,8 @@ class Stage(Learner):
         spoil, vector = self.once("before_hand_in", step), self.scale * arithmetic.gradient(seed, self.settings.values)
         path = self.inputs[step].enter_context(self.input_file(spoil(vector) if spoil else vector.tobytes()))
         request = {"op": "contribute", "step": step, "serial": event["serial"], "weight": event["tally"]["finished"]}
-        sent = {"seed": seed, "scale": self.scale, "valid": not spoil, "passes": passes["id"], "sum": passes["sums"], "early": True}
+        sent = {"seed": seed, "scale": self.scale, "valid": not spoil, "early": True}
+        sent |= {"passes": passes["id"], "sum": passes["sums"]}
         passes["sums"] += 1
         self.once("when_released")
         return bool(self.state) and "accepted" in self.call(request | {"input": str(path), "state": self.state}, sent)
@@ -71,11 +72,11 @@ class Stage(Learner):
             raise ConnectionResetError
         at_the_end = task["stage"] == (task["stages"] - 1 if event == "forward" else 0)
         output, line = (b"", {}) if at_the_end else self.output()
-        seen = {"in": self.name_of(received), "out": self.name_of(output), "at": time.time()}
+        seen = {"in": self.name_of(received), "out": self.name_of(output), "at": time.time(), "sum": call["sums"]}
         if self.settings.coded_activations:
             seen["error"] = activations.error(received) if received else 0
             line |= {"took_s": self.settings.task_s, "beside_s": self.settings.task_s}  # so it gets tasks ahead
-        self.note("task", {"call": call["id"], "sum": call["sums"], "step": call["step"], "event": event, **task, **seen})
+        self.note("task", {"call": call["id"], "step": call["step"], "event": event, **task, **seen})
         self.once("in_a_task")
         time.sleep(self.settings.task_s)
         return json.dumps({"bytes": len(output), **line}).encode() + b"\n" + output

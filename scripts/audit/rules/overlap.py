@@ -9,7 +9,8 @@ from stages import Json
 
 
 def counted_tasks(record: Record, receipt: Json) -> list[Json]:
-    return [t for m in receipt["members"] if m["weight"] for call in record.sent(receipt, m)[:1] for t in record.summed(call)]
+    calls = (call for m in receipt["members"] if m["weight"] for call in record.sent(receipt, m)[:1])
+    return [task for call in calls for task in record.summed(call)]
 
 
 def one_base(record: Record) -> Iterator[str]:

@@ -29,7 +29,8 @@ def fold(entries: Json) -> None:
                 last["folded"] = [{of: call[of] for of in ("seed", "scale", "weight")} for call in row]
                 last["sums"] = [one for call in row for one in call["sums"]]
                 last.update(weight=sum(call["weight"] for call in row), valid=all(call["valid"] for call in row))
-                last.update({of: value for of, value in results.get(turn, {}).items() if of in ("reply", "replied_at", "got")})
+                result = results.get(turn, {})
+                last.update({of: result[of] for of in ("reply", "replied_at", "got") if of in result})
     entries["call"] = calls
 
 

@@ -135,8 +135,9 @@ def trainers_begin_anew(s: Swarm) -> None:
 
 def the_lost_are_repaired(s: Swarm) -> None:
     """One volunteer at a time dies with a task or with its sum, pauses, or spoils that sum."""
+    strikes = {"in_a_task": "kill", "when_released": "kill", "when_accepted": "pause", "before_hand_in": ""}
     with s.during("repairable"):
-        for hook, how in ("in_a_task", "kill"), ("when_released", "kill"), ("when_accepted", "pause"), ("before_hand_in", ""):
+        for hook, how in strikes.items():
             struck, workers = threading.Lock(), s.at_work()
 
             def strike(trainer: Stage, how: str = how, struck: threading.Lock = struck) -> object:
