@@ -1,5 +1,7 @@
 # The activations' coder moves into the peer
 
+Its Huffman codes [have since been replaced](624-activations-nearer-their-limit.md).
+
 ## The problem
 
 Activations are about half of the real job's bytes. [The coder in Python](112-unbiased-activations.md) took 8.4 bits and 55 ns a value in the trainer's own thread,

@@ -295,3 +295,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Steps that were computed on wrong weights](623-steps-on-wrong-weights.md)
 - [Witnesses give the ledger back](690-witnesses-give-back.md)
 - [A stage checks its own gradient](660-a-stage-checks-its-gradient.md)
+- [Activations nearer their limit](624-activations-nearer-their-limit.md)

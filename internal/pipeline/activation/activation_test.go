@@ -211,6 +211,7 @@ func TestAParcelThatIsCutShortOrStandsForTooMuchIsRefused(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(parcelOf(f, hidden(0, 1)[:20*width], 0.001, 0))
+	f.Add(parcelOf(f, hidden(0, 1)[:40*width], 0.001, 0))
 	f.Add(parcelOf(f, make([]float32, 3*width), 0.001, 0))
 	f.Fuzz(func(t *testing.T, parcel []byte) {
 		const most = 1 << 16

@@ -63,28 +63,41 @@ func approach(mean, row []float32, share float32) {
 func zigzag(n int32) uint32   { return uint32(n<<1 ^ n>>31) }
 func unzigzag(z uint32) int32 { return int32(z>>1) ^ -int32(z&1) }
 
-// quantize returns the sum of the squared errors, in steps.
-func quantize(counts []int32, symbols []byte, row, base, dither []float32, perStep float32) (missed float64) {
+// folded turns a count over where the dither is negative, so that both signs of that share their tables. It undoes itself.
+func folded(count int32, dither float32) int32 {
+	if dither < 0 {
+		return -count
+	}
+	return count
+}
+
+// A value counts as so many steps at most towards its channel's size.
+const mostCounted = 256
+
+// quantize returns the sum of the squared errors, in steps. It adds the square roots of the magnitudes to roots.
+func quantize(counts []int32, symbols []byte, roots, row, base, dither []float32, perStep float32) (missed float64) {
 	n := inEights(len(row))
 	if n > 0 {
-		missed = float64(quantizeAVX2(&counts[0], &symbols[0], &row[0], &base[0], &dither[0], n, perStep))
+		missed = float64(quantizeAVX2(&counts[0], &symbols[0], &roots[0], &row[0], &base[0], &dither[0], n, perStep))
 	}
 	for i := n; i < len(row); i++ {
-		steps := float64(float32((row[i]-base[i])*perStep) + dither[i])
+		value := float32((row[i] - base[i]) * perStep)
+		roots[i] += float32(math.Sqrt(min(math.Abs(float64(value)), mostCounted)))
+		steps := float64(value + dither[i])
 		count := math.RoundToEven(steps)
 		counts[i], missed = int32(count), missed+(steps-count)*(steps-count)
-		symbols[i] = byte(min(zigzag(counts[i]), escape))
+		symbols[i] = byte(min(zigzag(folded(counts[i], dither[i])), escape))
 	}
 	return missed
 }
 
-func widen(counts []int32, symbols []byte) {
+func widen(counts []int32, symbols []byte, dither []float32) {
 	n := inEights(len(symbols))
 	if n > 0 {
-		widenAVX2(&counts[0], &symbols[0], n)
+		widenAVX2(&counts[0], &symbols[0], &dither[0], n)
 	}
 	for i := n; i < len(symbols); i++ {
-		counts[i] = unzigzag(uint32(symbols[i]))
+		counts[i] = folded(unzigzag(uint32(symbols[i])), dither[i])
 	}
 }
 

@@ -1,5 +1,6 @@
 // The kernels of kernels.go in AVX2. AX counts the values up to CX, which is a multiple of eight.
 
+#include "go_asm.h"
 #include "textflag.h"
 
 #define NEXT ADDQ $8, AX; CMPQ AX, CX; JB loop
@@ -68,14 +69,21 @@ loop:
 	VZEROUPPER
 	RET
 
-TEXT ·quantizeAVX2(SB), NOSPLIT, $0-60
+TEXT ·quantizeAVX2(SB), NOSPLIT, $0-68
 	MOVQ         counts+0(FP), DI
 	MOVQ         symbols+8(FP), R8
-	MOVQ         row+16(FP), SI
-	MOVQ         base+24(FP), DX
-	MOVQ         dither+32(FP), BX
-	MOVQ         n+40(FP), CX
-	VBROADCASTSS perStep+48(FP), Y15
+	MOVQ         roots+16(FP), R9
+	MOVQ         row+24(FP), SI
+	MOVQ         base+32(FP), DX
+	MOVQ         dither+40(FP), BX
+	MOVQ         n+48(FP), CX
+	VBROADCASTSS perStep+56(FP), Y15
+	VPCMPEQD     Y13, Y13, Y13
+	VPSRLD       $1, Y13, Y13
+	MOVL         $const_mostCounted, AX
+	VMOVD        AX, X12
+	VPBROADCASTD X12, Y12
+	VCVTDQ2PS    Y12, Y12
 	VPXOR        Y14, Y14, Y14
 	XORL         AX, AX
 
@@ -83,6 +91,11 @@ loop:
 	VMOVUPS      (SI)(AX*4), Y0
 	VSUBPS       (DX)(AX*4), Y0, Y0
 	VMULPS       Y15, Y0, Y0
+	VANDPS       Y13, Y0, Y1
+	VMINPS       Y12, Y1, Y1
+	VSQRTPS      Y1, Y1
+	VADDPS       (R9)(AX*4), Y1, Y1
+	VMOVUPS      Y1, (R9)(AX*4)
 	VADDPS       (BX)(AX*4), Y0, Y2
 	VCVTPS2DQ    Y2, Y0
 	VCVTDQ2PS    Y0, Y3
@@ -90,6 +103,7 @@ loop:
 	VMULPS       Y2, Y2, Y2
 	VADDPS       Y2, Y14, Y14
 	VMOVDQU      Y0, (DI)(AX*4)
+	VPSIGND      (BX)(AX*4), Y0, Y0 // no dither is 0
 	VPSRAD       $31, Y0, Y1
 	VPADDD       Y0, Y0, Y0
 	VPXOR        Y1, Y0, Y0
@@ -99,14 +113,15 @@ loop:
 	VMOVQ        X0, (R8)(AX*1)
 	NEXT
 	TOTAL(Y14, Y14, Y14, Y14)
-	VMOVSS X8, missed+56(FP)
+	VMOVSS X8, missed+64(FP)
 	VZEROUPPER
 	RET
 
-TEXT ·widenAVX2(SB), NOSPLIT, $0-24
+TEXT ·widenAVX2(SB), NOSPLIT, $0-32
 	MOVQ counts+0(FP), DI
 	MOVQ symbols+8(FP), SI
-	MOVQ n+16(FP), CX
+	MOVQ dither+16(FP), BX
+	MOVQ n+24(FP), CX
 	XORL AX, AX
 
 loop:
@@ -115,6 +130,7 @@ loop:
 	VPSRAD    $31, Y1, Y1
 	VPSRLD    $1, Y0, Y0
 	VPXOR     Y1, Y0, Y0
+	VPSIGND   (BX)(AX*4), Y0, Y0
 	VMOVDQU   Y0, (DI)(AX*4)
 	NEXT
 	VZEROUPPER
@@ -144,34 +160,4 @@ loop:
 	VMOVUPS   Y0, (R8)(AX*4)
 	NEXT
 	VZEROUPPER
-	RET
-
-// TWO interleaves the bytes of two lines, and PUT stores the two lines that a register has.
-#define TWO(line, x) \
-	MOVQ (8*line)(BX)(AX*8), R8; MOVQ (8*line+8)(BX)(AX*8), R9; \
-	VMOVQ (SI)(R8*1), x; VMOVQ (SI)(R9*1), X8; VPUNPCKLBW X8, x, x
-#define PUT(line, x) \
-	MOVQ (8*line)(DX)(AX*8), R8; MOVQ (8*line+8)(DX)(AX*8), R9; \
-	VMOVQ x, (DI)(R8*1); VMOVHPS x, (DI)(R9*1)
-
-TEXT ·transposeAVX2(SB), NOSPLIT, $0-40
-	MOVQ dst+0(FP), DI
-	MOVQ to+8(FP), DX
-	MOVQ src+16(FP), SI
-	MOVQ from+24(FP), BX
-	MOVQ n+32(FP), CX
-	XORL AX, AX
-
-loop:
-	TWO(0, X0); TWO(2, X1); TWO(4, X2); TWO(6, X3)
-	VPUNPCKLWD X1, X0, X4
-	VPUNPCKHWD X1, X0, X5
-	VPUNPCKLWD X3, X2, X6
-	VPUNPCKHWD X3, X2, X7
-	VPUNPCKLDQ X6, X4, X0
-	VPUNPCKHDQ X6, X4, X1
-	VPUNPCKLDQ X7, X5, X2
-	VPUNPCKHDQ X7, X5, X3
-	PUT(0, X0); PUT(2, X1); PUT(4, X2); PUT(6, X3)
-	NEXT
 	RET

@@ -13,13 +13,13 @@ func TestTheLabsValuesStayWithinTheirLimitsInFewBits(t *testing.T) {
 		rows, tries     int
 		limit, mostBits float64
 	}{
-		{2, 2000, history.MostActivationError, 9.1},
-		{51, 2000, history.MostActivationError, 5.4},
-		{51, 2000, history.MostBackError, 3.6},
-		{512, 100, history.MostActivationError, 4.5},
-		{512, 100, history.MostBackError, 3},
-		{3276, 30, history.MostActivationError, 4.4},
-		{3276, 30, history.MostBackError, 2.9},
+		{2, 2000, history.MostActivationError, 8.7},
+		{51, 2000, history.MostActivationError, 5.2},
+		{51, 2000, history.MostBackError, 3.4},
+		{512, 100, history.MostActivationError, 4.35},
+		{512, 100, history.MostBackError, 2.7},
+		{3276, 30, history.MostActivationError, 4.2},
+		{3276, 30, history.MostBackError, 2.55},
 	} {
 		var sender, receiver activation.Coder
 		var worst, bits float64

@@ -3,76 +3,156 @@ package activation
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/klauspost/compress/huff0"
 )
 
-// Channels differ in size, and so in the bits that they need. They are sorted into classes by size, and each class has
-// Huffman codes of its own. That loses nothing, so it may look at all rows.
+// Packing loses nothing, so it may look at all rows. The rounded ones go through the lanes, in blocks that decode each by
+// itself. The little else that a table has gets Huffman codes.
 
 const (
-	classCount   = 17 // two to an octave of a byte
-	sampledRows  = 128
 	blockSymbols = 128 << 10
-	// Fewer rows do not repay the list of classes, and fewer values not the Huffman tables of narrow ones.
-	leastClassedRows, leastFineValues = 16, 50_000
+	// Fewer rows do not repay a class for each channel.
+	leastClassedRows = 6
+	// A shape is chosen by so many values at most.
+	sampledValues = 2048
 )
 
 type packer struct {
-	sorter
-	huffman huff0.Scratch
+	lanes
+	classes []byte // by channel
+	// rounded lists the rows that are. The others' symbols are in plain, and rares has those that had no slot.
+	rounded      []int
+	plain, rares []byte
+	huffman      huff0.Scratch
 }
 
 func (p *packer) pack(code []byte, t *table) []byte {
+	p.listRows(t)
 	p.classify(t)
-	streams := p.streams(t)
-	p.sort(t, streams)
-	code = binary.AppendUvarint(binary.AppendUvarint(code, uint64(t.seed)), uint64(len(t.escaped)))
-	for _, stream := range append([][]byte{t.escaped, t.heads[:t.rows], t.heads[t.rows:], p.classes}, streams[:]...) {
-		code = p.compress(code, stream)
+	p.prepare(p.classes, len(t.symbols))
+	shape := p.chooseShape(t)
+	code = p.compress(p.compress(binary.AppendUvarint(code, uint64(t.seed)), t.heads[:t.rows]), t.heads[t.rows:])
+	code, p.rares = p.compress(append(code, byte(shape)), p.classes), p.rares[:0]
+	for rows := range p.blocks(t) {
+		p.beginCoding(len(rows) * t.width)
+		before := len(p.rares)
+		for _, i := range slices.Backward(rows) {
+			p.put(t.row(i), t.dither(i))
+			for channel := range p.rareChannels() {
+				p.rares = append(p.rares, t.row(i)[channel])
+			}
+		}
+		slices.Reverse(p.rares[before:])
+		code = p.appendBlock(code)
 	}
-	return code
+	p.plain = p.plain[:0]
+	for row := range t.exactRows() {
+		p.plain = append(p.plain, row...)
+	}
+	code = binary.AppendUvarint(binary.AppendUvarint(code, uint64(len(p.rares))), uint64(len(t.escaped)))
+	return p.compress(p.compress(p.compress(code, p.rares), t.escaped), p.plain)
 }
 
 // unpack fills a table that has its shape, and reports whether the code was whole.
 func (p *packer) unpack(t *table, r *reader) bool {
 	const mostEscapedBytes = binary.MaxVarintLen32 // for a value
-	t.seed = uint32(r.count())
-	t.escaped, p.classes = sized(t.escaped, min(r.count(), mostEscapedBytes*len(t.symbols))), sized(p.classes, t.width)
-	if !p.expand(r, t.escaped, t.heads[:t.rows], t.heads[t.rows:], p.classes) || slices.Max(p.classes) >= classCount {
+	t.seed, p.classes = uint32(r.count()), sized(p.classes, t.width)
+	if !p.expand(r, t.heads[:t.rows], t.heads[t.rows:]) {
 		return false
 	}
-	streams := p.streams(t)
-	if !p.expand(r, streams[:]...) {
+	shape := r.count()
+	if shape >= len(models()) || !p.expand(r, p.classes) || slices.Max(p.classes) >= classCount {
 		return false
 	}
-	p.unsort(t, streams)
+	p.listRows(t)
+	p.prepare(p.classes, len(t.symbols))
+	p.model = models()[shape]
+	for rows := range p.blocks(t) {
+		length := p.readBlock(r)
+		for _, i := range rows {
+			if p.take(t.row(i), t.dither(i)); p.at > length {
+				return false
+			}
+		}
+	}
+	p.rares = sized(p.rares, min(r.count(), len(t.symbols)))
+	t.escaped = sized(t.escaped, min(r.count(), mostEscapedBytes*len(t.symbols)))
+	p.plain = sized(p.plain, (t.rows-len(p.rounded))*t.width)
+	return p.expand(r, p.rares, t.escaped, p.plain) && p.fillIn(t)
+}
+
+// fillIn puts the rare symbols and the exact rows into their places, and reports whether there were enough.
+func (p *packer) fillIn(t *table) bool {
+	rares, plain := p.rares, p.plain
+	for _, i := range p.rounded {
+		for channel := range escapes(t.row(i)) {
+			if len(rares) == 0 {
+				return false
+			}
+			t.row(i)[channel], rares = rares[0], rares[1:]
+		}
+	}
+	for row := range t.exactRows() {
+		plain = plain[copy(row, plain):]
+	}
 	return true
+}
+
+func (p *packer) listRows(t *table) {
+	p.rounded = p.rounded[:0]
+	for i := range t.rows {
+		if t.head(i) != exact {
+			p.rounded = append(p.rounded, i)
+		}
+	}
+}
+
+func (p *packer) blocks(t *table) iter.Seq[[]int] {
+	return slices.Chunk(p.rounded, max(1, 2*blockSymbols/t.width))
 }
 
 func (p *packer) classify(t *table) {
 	p.classes = sized(p.classes, t.width)
-	if t.rows < leastClassedRows {
-		clear(p.classes)
-		return
+	rows, all := float32(max(1, len(p.rounded))), float32(0)
+	for _, roots := range t.roots {
+		all += roots / float32(t.width)
 	}
-	sums, rows := make([]uint16, t.width), min(t.rows/2, sampledRows)
-	for i := range rows {
-		// Not at even distances, which might all be the first tokens of sequences.
-		for channel, symbol := range t.row(i*t.rows/rows + i%(t.rows/rows)) {
-			sums[channel] += uint16(symbol)
+	for channel, roots := range t.roots {
+		if rows < leastClassedRows {
+			roots = all
 		}
-	}
-	perOctave := 2.0
-	if len(t.symbols) < leastFineValues {
-		perOctave = 0.9
-	}
-	for channel, sum := range sums {
-		p.classes[channel] = byte(perOctave * math.Log2(1+float64(sum)/float64(rows)))
+		p.classes[channel] = classOf(roots / rows)
 	}
 }
+
+// chooseShape takes the model in which a sample of the symbols is shortest, and returns its index.
+func (p *packer) chooseShape(t *table) int {
+	const stride, rareBits = 1_000_003, 8 // a prime, so that the sample is of all rows and channels
+	values, lengths := len(p.rounded)*t.width, make([]float32, len(models()))
+	for try := range min(sampledValues, values/8) {
+		at := int(int64(try) * stride % int64(values))
+		row, channel := p.rounded[at/t.width], at%t.width
+		index := p.tableFor(channel, t.dither(row)[channel])<<8 | int32(t.row(row)[channel])
+		for shape, m := range models() {
+			lengths[shape] += bitsOf[m.bySymbol[index]&0xfff] + float32(m.bySymbol[index]/isRare*rareBits)
+		}
+	}
+	shape := slices.Index(lengths, slices.Min(lengths))
+	p.model = models()[shape]
+	return shape
+}
+
+// bitsOf is the length of a symbol, by its frequency.
+var bitsOf = func() (lengths [slots]float32) {
+	for frequency := range lengths {
+		lengths[frequency] = float32(math.Log2(slots / float64(frequency)))
+	}
+	return lengths
+}()
 
 // compress writes each block with its length: that of the block if it is as it was, and 1 if its symbols are all the same.
 func (p *packer) compress(code, stream []byte) []byte {

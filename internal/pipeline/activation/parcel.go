@@ -2,7 +2,7 @@
 //
 // A trainer's output is any bytes, in which it marks the tensors that may be rounded. The next trainer gets as many
 // bytes, with those tensors a little off. Nothing is remembered from one parcel to the next, so a parcel may take any
-// route. journal/169-the-activations-coder.md has the measurements.
+// route. The journal's entries 169 and 624 have the measurements.
 package activation
 
 import (

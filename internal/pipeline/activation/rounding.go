@@ -29,7 +29,7 @@ const (
 	worstLuck = 3.5
 	// Attention masks hide a token by adding -10,000 or less, which is over so many times any bias beside it.
 	hiding, overBias = -0x1p13, 64
-	// A symbol is a number of steps, with its sign in the lowest bit. This one stands for itself and all above.
+	// A symbol is a folded number of steps, with its sign in the lowest bit. This one stands for itself and all above.
 	escape = 255
 )
 
@@ -40,14 +40,41 @@ type table struct {
 	last        uint32 // the bits of the last fresh value
 	heads       []byte // the high bytes of all rows' heads, and then the low ones
 	symbols     []byte
-	escaped     []byte // in order: as a varint, by how much each escape exceeds its symbol, and the 4 bytes of each fresh value
+	roots       []float32 // by channel, and only at the sender: see classOf
+	dithers     []float32 // that table again and again, for the longest row yet
+	escaped     []byte    // in order: as a varint, by how much each escape exceeds its symbol, and the 4 bytes of each fresh value
 }
 
 func (t *table) reset(rows, width int) {
-	*t = table{rows: rows, width: width, heads: sized(t.heads, 2*rows), symbols: sized(t.symbols, rows*width), escaped: t.escaped[:0]}
+	*t = table{
+		rows: rows, width: width, heads: sized(t.heads, 2*rows), symbols: sized(t.symbols, rows*width), escaped: t.escaped[:0],
+		roots: sized(t.roots, width), dithers: t.dithers,
+	}
+	clear(t.roots)
+	for len(t.dithers) < len(dithers)+width {
+		t.dithers = append(t.dithers, dithers[:]...)
+	}
 }
 
 func (t *table) row(i int) []byte { return t.symbols[i*t.width:][:t.width] }
+
+func (t *table) head(i int) head { return head(t.heads[i])<<8 | head(t.heads[t.rows+i]) }
+
+func (t *table) exactRows() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for i := range t.rows {
+			if t.head(i) == exact && !yield(t.row(i)) {
+				return
+			}
+		}
+	}
+}
+
+// dither is a row's, which follows from the seed alone.
+func (t *table) dither(i int) []float32 {
+	const spread = 0x9e3779b97f4a7c15 // so that neighbouring rows are far apart
+	return t.dithers[rand.NewPCG(uint64(t.seed)*spread, uint64(i)*spread).Uint64()%uint64(len(dithers)):][:t.width]
+}
 
 // A head says how a row is rounded. From the top it has the first 11 bits of a positive float32, which is the coarse
 // step, a bit that is set if the mean is taken out, and by how many half bits the step is finer.
@@ -90,8 +117,6 @@ var dithers = func() (table [4096]float32) {
 type rounder struct {
 	table       table
 	dice        rand.PCG // for the tables' seeds
-	places      rand.PCG // in dithers
-	dithers     []float32
 	mean, zeros []float32
 	weight      float64 // of the rows in the mean
 	counts      []int32 // a row, in steps
@@ -105,14 +130,6 @@ func (r *rounder) begin() {
 	r.mean, r.zeros, r.counts, r.decoded = sized(r.mean, width), sized(r.zeros, width), sized(r.counts, width), sized(r.decoded, width)
 	clear(r.mean)
 	r.weight, r.rounded = 0, 0
-	r.places.Seed(uint64(r.table.seed), 0)
-	for len(r.dithers) < len(dithers)+width {
-		r.dithers = append(r.dithers, dithers[:]...)
-	}
-}
-
-func (r *rounder) nextDither() []float32 {
-	return r.dithers[r.places.Uint64()%uint64(len(dithers)):][:r.table.width]
 }
 
 func (r *rounder) base(h head) []float32 {
@@ -137,11 +154,11 @@ func (r *rounder) round(values []float32, width int, most float64) *table {
 		if h == exact {
 			t.keep(symbols, row)
 		} else {
-			dither, step := r.nextDither(), float64(h.step())/distance
-			missed := quantize(r.counts, symbols, row, r.base(h), dither, 1/h.step())
+			dither, step := t.dither(i), float64(h.step())/distance
+			missed := quantize(r.counts, symbols, t.roots, row, r.base(h), dither, 1/h.step())
 			left += share - missed/float64(width)*step*step/most
 			for at := range escapes(symbols) {
-				t.escaped = binary.AppendUvarint(t.escaped, uint64(zigzag(r.counts[at])-escape))
+				t.escaped = binary.AppendUvarint(t.escaped, uint64(zigzag(folded(r.counts[at], dither[at]))-escape))
 			}
 			r.decode(r.decoded, h, dither)
 			approach(r.given, row, 1/float32(r.rounded))
@@ -193,16 +210,16 @@ func (r *rounder) restore(values []float32) bool {
 	escaped := reader{rest: t.escaped}
 	r.begin()
 	for i := range t.rows {
-		row, symbols, h := values[i*t.width:][:t.width], t.row(i), head(t.heads[i])<<8|head(t.heads[t.rows+i])
+		row, symbols, h, dither := values[i*t.width:][:t.width], t.row(i), t.head(i), t.dither(i)
 		if h == exact {
 			t.recall(row, symbols, &escaped)
 			continue
 		}
-		widen(r.counts, symbols)
+		widen(r.counts, symbols, dither)
 		for at := range escapes(symbols) {
-			r.counts[at] = unzigzag(uint32(escaped.count()) + escape)
+			r.counts[at] = folded(unzigzag(uint32(escaped.count())+escape), dither[at])
 		}
-		r.decode(row, h, r.nextDither())
+		r.decode(row, h, dither)
 	}
 	return !escaped.failed
 }
