@@ -27,6 +27,7 @@ from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_N
 import swarmweave
 from life import tiny
 from swarmweave.train import loops, settings, text, trial
+from swarmweave.train.documents import Reader
 from swarmweave.train.job import Job
 from swarmweave.train.tokens import Encoder
 
@@ -91,7 +92,8 @@ def save(family: str, folder: Path) -> Job:
     AutoModelForCausalLM.from_config(config).bfloat16().save_pretrained(folder / "model")
     tiny.save_tokenizer(folder / "model")
     encoder = Encoder(transformers.AutoTokenizer.from_pretrained(folder / "model"))
-    text.shard(["0123456789abcdef" * 4], encoder, folder / "data", 16, 0)  # so that all samples are alike
+    (folder / "text.txt").write_text("0123456789abcdef" * 4)  # so that all samples are alike
+    text.shard([folder / "text.txt"], Reader(), encoder, folder / "data", 16, 0)
     return Job(settings.Settings(str(folder / "model"), str(folder / "data"), 1, 1e-30, microbatches=1))
 
 

@@ -241,3 +241,27 @@ def test_init_pins_each_source_and_refuses_those_that_do_not_match(tmp_path):
         for name in ("tokens", "more")
     ]
     assert mixed == pytest.approx(sum(loss * count for loss, count in alone) / sum(count for _, count in alone))
+
+
+def test_in_stretches_each_epoch_has_every_sample_once(tmp_path):
+    job_of(tmp_path, small("llama"))
+    job = job_of(tmp_path, stretch=7)
+    size = len(job.data.training)
+    first, second = ([job._sample_at(place) for place in range(epoch * size, (epoch + 1) * size)] for epoch in (0, 1))
+    assert size % 7 and first != second and sorted(first) == sorted(second) == list(range(size))
+    assert first[7:14] == list(range(first[7], first[7] + 7))
+
+
+def test_a_data_parallel_run_is_dealt_whole_stretches(run, monkeypatch):
+    job_of(run.folder, small("llama"))
+    read, samples = [], Job.samples
+    monkeypatch.setattr(Job, "samples", lambda job, rows: read.append(rows) or samples(job, rows))
+    run.train(steps=4, microbatches=1, rows=4, stretch=4)
+    assert len({*read}) == len(read) >= 4 and all(rows == tuple(range(rows[0], rows[0] + 4)) for rows in read)
+
+
+def test_init_has_served_data_fetched_in_stretches_if_a_step_is_large(tmp_path):
+    job_of(tmp_path, small("llama"))
+    with serving.Server(functools.partial(serving.Ranges, directory=tmp_path)) as server:
+        jobs = [job_of(tmp_path, data=f"{server.url}/tokens", microbatches=count) for count in (32, 256, 2048)]
+        assert [organiser._pins(job).get("stretch") for job in jobs] == [None, 8, 16]

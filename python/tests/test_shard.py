@@ -18,7 +18,7 @@ from life import tiny
 from swarmweave.train import documents, shards, text
 from swarmweave.train.__main__ import main
 from swarmweave.train.documents import Reader
-from swarmweave.train.tokens import Encoder
+from swarmweave.train.tokens import Encoder, Piece
 
 TEXTS = [f'Café {number}, "quoted";\tand\na second line.' for number in range(40)]
 LINES = "".join(json.dumps({"id": number, "text": each}) + "\n" for number, each in enumerate(TEXTS)).encode()
@@ -36,7 +36,7 @@ def as_parquet(**columns):
 
 
 def shard(files, tokenizer, to, length, held_out):
-    return text.shard(Reader().read(files), Encoder(tokenizer), to, length, held_out)
+    return text.shard(files, Reader(), Encoder(tokenizer), to, length, held_out)[0]
 
 
 @pytest.fixture
@@ -176,7 +176,8 @@ def test_a_unigram_model_finds_no_special_token_in_text(document):
     words = [("<unk>", 0), ("</s>", 0), *((letter, -3) for letter in "</s>a")]
     (unigram := Tokenizer(models.Unigram(words, 0))).normalizer = normalizers.NFKC()
     tokenizer = PreTrainedTokenizerFast(tokenizer_object=unigram, eos_token="</s>")
-    assert list(Encoder(tokenizer).tokens([document])) == [[6, 2, 3, 4, 5, 6, 1]]
+    encoded = Encoder(tokenizer).encode([Piece("", document, True)])
+    assert np.frombuffer(encoded.tokens, "<u2").tolist() == [6, 2, 3, 4, 5, 6, 1]
 
 
 def test_shards_have_each_sample_of_the_text_once(folder, monkeypatch):

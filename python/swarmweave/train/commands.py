@@ -10,10 +10,11 @@ from transformers import AutoTokenizer
 from transformers.utils.logging import disable_progress_bar
 
 from ..peer import Peer
-from . import loops, organiser, text, trial
+from . import loops, merging, organiser, text, trial
 from .documents import Reader
 from .job import Job
 from .model import fetch
+from .shards import Index
 from .tokens import Encoder
 
 if not sys.stderr.isatty():
@@ -23,15 +24,23 @@ if not sys.stderr.isatty():
 def shard(flags: argparse.Namespace) -> None:
     reader = Reader(flags.format, flags.column)
     encoder = Encoder(fetch(AutoTokenizer, flags.model, revision=flags.revision), flags.special_tokens)
-    index = text.shard(reader.read(flags.files), encoder, flags.to, flags.length, flags.held_out)
-    print(f"Read {reader.documents:,} documents.")
-    if reader.skipped:
-        print(f"Skipped {reader.skipped:,} bad records. The first: {reader.first_skipped}.")
-    if encoder.lookalikes and not flags.special_tokens:
+    index, lookalikes = text.shard(flags.files, reader, encoder, flags.to, flags.length, flags.held_out)
+    print(f"Read {reader.tally.documents:,} documents.")
+    if reader.tally.skipped:
+        print(f"Skipped {reader.tally.skipped:,} bad records. The first: {reader.tally.first_skipped}.")
+    if lookalikes and not flags.special_tokens:
         print(
-            f"The text spells a special token {encoder.lookalikes.total():,} times, most often "
-            f"{encoder.lookalikes.most_common(1)[0][0]!r}. It stays text, unless you give --special-tokens."
+            f"The text spells a special token {lookalikes.total():,} times, most often "
+            f"{lookalikes.most_common(1)[0][0]!r}. It stays text, unless you give --special-tokens."
         )
+    _describe(index)
+
+
+def merge(flags: argparse.Namespace) -> None:
+    _describe(merging.merge(flags.parts, flags.to))
+
+
+def _describe(index: Index) -> None:
     training, held_out = (sum(shard.samples for shard in part) for part in (index.training, index.held_out))
     print(f"Wrote {training:,} samples of {index.length} tokens, and {held_out:,} held out. The settings can pin them:")
     print(f'data_sha256 = "{index.digest()}"')

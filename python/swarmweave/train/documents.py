@@ -12,6 +12,7 @@ import io
 import itertools
 import json
 import lzma
+import os
 import sys
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -51,21 +52,34 @@ _UNPACKERS: dict[str, Callable[..., Any]] = {
 
 
 @dataclass
+class Tally:
+    documents: int = 0
+    skipped: int = 0
+    first_skipped: str = ""
+
+
+def refuse_missing(paths: Sequence[Path]) -> None:
+    if missing := [str(path) for path in paths if not path.exists() or path.is_dir()]:
+        raise Error(f"there is no file {', '.join(missing)}: name each file of text")
+
+
+@dataclass
 class Reader:
     form: Form | None = None  # of all files, whatever they are named
     column: str = "text"
-    documents: int = field(default=0, init=False)
-    skipped: int = field(default=0, init=False)
-    first_skipped: str = field(default="", init=False)
+    tally: Tally = field(default_factory=Tally, init=False)
+    _stored: IO[bytes] | None = field(default=None, init=False)
 
-    def read(self, paths: Sequence[Path]) -> Iterator[Document]:
+    def share_read(self) -> float:
+        """Is that of the open file, or 0 if it is not known."""
+        if self._stored is None or self._stored.closed or not self._stored.seekable():
+            return 0
+        return self._stored.tell() / max(1, os.fstat(self._stored.fileno()).st_size)
+
+    def read(self, path: Path) -> Iterator[Document]:
         """Each document must be used up before the next is asked for."""
-        if missing := [str(path) for path in paths if not path.exists() or path.is_dir()]:
-            raise Error(f"there is no file {', '.join(missing)}: name each file of text")
-        return itertools.chain.from_iterable(map(self._read_file, paths))
-
-    def _read_file(self, path: Path) -> Iterator[Document]:
         with path.open("rb") as stored:
+            self._stored = stored
             forms.refuse_pointer(path, stored.peek(forms.POINTER_BYTES))
             unpack = _UNPACKERS.get(path.suffix.lower())
             named = self.form or forms.by_name(path.stem if unpack else path.name)
@@ -82,7 +96,7 @@ class Reader:
             start += next(rest, "")
         form = self.form or forms.by_start(path, named, start)
         if form is Form.TEXT:
-            self.documents += bool(start)
+            self.tally.documents += bool(start)
             yield itertools.chain([start], _checked(path, lambda: text.read(READ_CHARACTERS)))
             return
         lines = itertools.chain(io.StringIO(start + next(rest, "")), rest)
@@ -98,13 +112,14 @@ class Reader:
             if flaw := self._flaw(value):
                 bad, first_bad = bad + 1, first_bad or f"{unit} {number} of {path} {flaw}"
             elif isinstance(value, str) and value:
-                self.documents += 1
+                self.tally.documents += 1
                 yield value
             if seen == FAIR_SAMPLE and 2 * bad >= seen:
                 break
         if bad and 2 * bad >= seen:
             raise Error(f"{first_bad}, and {bad:,} of its first {seen:,} records are bad. --column names the text")
-        self.skipped, self.first_skipped = self.skipped + bad, self.first_skipped or first_bad
+        self.tally.skipped += bad
+        self.tally.first_skipped = self.tally.first_skipped or first_bad
 
     def _flaw(self, value: object) -> str:
         if isinstance(value, _Flaw):

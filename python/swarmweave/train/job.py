@@ -23,7 +23,7 @@ from .shards import Data, Tokens
 
 class Job:
     def __init__(self, settings: Settings) -> None:
-        self.sources = [Data(place, digest) for place, digest in settings.sources]
+        self.sources = [Data(place, digest, settings.stretch) for place, digest in settings.sources]
         self.data = self.sources[0]  # all have its length and its tokenizer
         self._check_sources()
         # The number of each source's first sample, as `samples` takes them.
@@ -44,7 +44,7 @@ class Job:
         # A pipeline's place in the data is its microbatches times its rows, so with fewer it would go back.
         rows = "fixed.rows" if settings.stages > 1 else "rows"
         # What all trainers must agree on, beside what any recipe has.
-        self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
+        self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.order, rows: settings.rows}
         if len(self.sources) > 1:
             self.agreed |= {f"data.{n}": source.index.digest() for n, source in enumerate(self.sources) if n}
             self.agreed["mixture"] = self.mixture.encode()
@@ -172,7 +172,11 @@ class Job:
     def _sample_at(self, place: int) -> int:
         source, own = self.mixture.at(place)
         size = len(self.sources[source].training)
-        return self.firsts[source] + sample_at(own if self.reshuffles else own % size, size, seed=self.settings.seed)
+        epoch, index = divmod(own, size)
+        stretches, (stretch, within) = size // self.settings.stretch, divmod(index, self.settings.stretch)
+        if stretch < stretches:  # a short one at the end stays there
+            stretch = sample_at(epoch * self.reshuffles * stretches + stretch, stretches, seed=self.settings.seed)
+        return self.firsts[source] + stretch * self.settings.stretch + within
 
     def precision(self, device: torch.device) -> torch.autocast:
         is_quicker = device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)

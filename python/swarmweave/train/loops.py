@@ -74,12 +74,14 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
 
 def _dealt(job: Job, peer: Peer, steps: Callable[[], int]) -> Iterator[torch.Tensor]:
     """Fetches each batch while the one before is computed. The run deals each source's samples by themselves."""
-    seed, step_samples = job.settings.seed, job.settings.microbatches * job.settings.rows
+    stretch, step_samples = job.settings.stretch, job.settings.microbatches * job.settings.rows
 
     def stream(source: Data, first: int) -> Iterator[int]:
-        name = f"{source.index.digest():.16} {seed}"  # the run may change to other data
-        sampler = Sampler(peer, len(source.training), seed=seed, name=name)
-        return (first + number for number in itertools.chain.from_iterable(itertools.repeat(sampler)))
+        name = f"{source.index.digest():.16} {job.settings.order}"  # the run may change to other data
+        starts = range(0, len(source.training), stretch)
+        sampler = Sampler(peer, len(starts), seed=job.settings.seed, name=name)
+        for dealt in itertools.chain.from_iterable(itertools.repeat(sampler)):
+            yield from range(first + starts[dealt], first + min(starts[dealt] + stretch, starts.stop))
 
     streams, chance = list(map(stream, job.sources, job.firsts)), random.Random()
     numbers = (

@@ -20,6 +20,8 @@ from .model import hubs_config
 
 EVALUATION = "evaluation.json"  # the archive reads it
 MOST_ACTIVATION_BYTES = 10**9  # that a run takes
+# Neighbouring samples cost one request, but are alike. So a step still draws from so many places.
+LEAST_STRETCHES, MOST_STRETCH = 32, 16
 
 
 def create(job: Job, file: Path, flags: Sequence[str]) -> int:
@@ -52,12 +54,14 @@ def _given_weights(flags: Sequence[str]) -> str:
     return str(parser.parse_known_args(flags)[0].weights)
 
 
-def _pins(job: Job) -> dict[str, str]:
-    """Names what has just been checked, where it comes from a server that could give something else later."""
-    pins = {}
+def _pins(job: Job) -> dict[str, str | int]:
+    """Names what has just been checked, where a server could give something else later, and how that is asked."""
+    pins: dict[str, str | int] = {}
     served = [source for source in job.sources if "://" in source.place]
     if any("://" in place and not digest for place, digest in job.settings.sources):
         pins["pinned_data"] = " ".join(f"{settings.url_mark(each.place)}:{each.index.digest()}" for each in served)
+    if served and (stretch := min(job.settings.microbatches * job.settings.rows // LEAST_STRETCHES, MOST_STRETCH)) > 1:
+        pins["stretch"] = stretch
     if not Path(job.settings.model).is_dir():
         pins["revision"] = hubs_config(job.settings.model, job.settings.revision).parent.name
     return pins

@@ -3,6 +3,7 @@
 import dataclasses
 import difflib
 import hashlib
+import json
 import math
 import re
 import tomllib
@@ -80,6 +81,7 @@ class Settings:
     mixture: Annotated[tuple[tuple[float, ...], ...], MIXTURE] = ()
     pinned_data: Annotated[str, PIN] = ""
     seed: Annotated[int, _whole(0)] = 0
+    stretch: Annotated[int, _whole(1)] = 1
     stages: Annotated[int, _whole(1)] = 1
     microbatches: Annotated[int, _whole(1)] = 32
     rows: Annotated[int, _whole(1)] = 1
@@ -108,6 +110,11 @@ class Settings:
         """Each one's place, and its digest if that is known."""
         places = _listed(self.data)
         return list(zip(places, _listed(self.data_sha256 or ("",) * len(places)), strict=True))
+
+    @property
+    def order(self) -> int | str:
+        """Is the same for settings that shuffle the samples alike."""
+        return self.seed if self.stretch == 1 else f"{self.seed}, in stretches of {self.stretch}"
 
     @property
     def counts_tokens(self) -> bool:
@@ -179,10 +186,10 @@ def url_mark(url: str) -> str:
     return hashlib.sha256(url.rstrip("/").encode()).hexdigest()[:16]
 
 
-def pin(path: Path, values: Mapping[str, str]) -> None:
+def pin(path: Path, values: Mapping[str, str | int]) -> None:
     """Adds those of these settings that a file leaves out."""
     text = path.read_bytes().decode("utf-8-sig")
-    lines = [f'{name} = "{value}"' for name, value in values.items() if name not in tomllib.loads(text)]
+    lines = [f"{name} = {json.dumps(value)}" for name, value in values.items() if name not in tomllib.loads(text)]
     if not lines:
         return
     try:

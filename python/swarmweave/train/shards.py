@@ -9,6 +9,7 @@ import functools
 import hashlib
 import itertools
 import json
+import os
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
@@ -24,11 +25,17 @@ from ..peer import in_background
 from . import sources
 
 INDEX, FORMAT = "index.json", "swarmweave-tokens-1"
+TRAINING, HELD_OUT, PARTIAL = "training", "held-out", ".partial"
 SHARD_SAMPLES = 8192
+KEPT_STRETCHES = 512  # the last that were asked for, as their other samples soon are
 DIGEST_BYTES = 32
 LEAF, NODE = b"\0", b"\1"
 
 Tokens = NDArray[Any]
+
+
+def token_type(vocabulary: int) -> np.dtype[Any]:
+    return np.dtype("<u2" if vocabulary <= 1 << 16 else "<u4")
 
 
 class DamagedShard(Error):
@@ -52,7 +59,7 @@ class Index:
 
     @property
     def token_type(self) -> np.dtype[Any]:
-        return np.dtype("<u2" if self.vocabulary <= 1 << 16 else "<u4")
+        return token_type(self.vocabulary)
 
     @property
     def sample_bytes(self) -> int:
@@ -80,11 +87,11 @@ class Index:
 class Data:
     """The shards in a folder, or under a URL. With a digest, it refuses any other index."""
 
-    def __init__(self, place: str, digest: str = "") -> None:
+    def __init__(self, place: str, digest: str = "", stretch: int = 1) -> None:
         self.place, source = place, sources.at(place)
         self.index = source.read(INDEX, functools.partial(_checked_index, place, digest))
-        self.training = Samples(place, source, self.index, self.index.training)
-        self.held_out = Samples(place, source, self.index, self.index.held_out)
+        self.training = Samples(place, source, self.index, self.index.training, stretch)
+        self.held_out = Samples(place, source, self.index, self.index.held_out, stretch)
 
 
 def _checked_index(place: str, digest: str, text: bytes) -> Index:
@@ -98,43 +105,50 @@ def _checked_index(place: str, digest: str, text: bytes) -> Index:
 
 
 class Samples:
-    """Numbers the samples of some shards, and reads only those that it is asked for."""
+    """Numbers the samples of some shards. It reads only the stretches that it is asked for, each in one request."""
 
-    def __init__(self, place: str, source: sources.Source, index: Index, shards: Sequence[Shard]) -> None:
-        self._place, self._source, self._index, self._shards = place, source, index, shards
+    def __init__(self, place: str, source: sources.Source, index: Index, shards: Sequence[Shard], stretch: int) -> None:
+        self._place, self._source, self._index, self._shards, self._stretch = place, source, index, shards, stretch
         self._starts = [0, *itertools.accumulate(shard.samples for shard in shards)]
-        self._readers = threading.Semaphore(sources.READERS)
+        self._readers, self._asking = threading.Semaphore(sources.READERS), threading.Lock()
+        self._fetched = functools.lru_cache(KEPT_STRETCHES * (stretch > 1))(self._begin_fetch)
 
     def __len__(self) -> int:
         return self._starts[-1]
 
     def take(self, numbers: Iterable[int]) -> Tokens:
         """Gives a row of tokens for each number."""
-        return np.stack([fetched.result() for fetched in [*map(self._begin_fetch, numbers)]]).astype(np.int64)
+        with self._asking:
+            begun = [(self._fetched(number // self._stretch), number % self._stretch) for number in numbers]
+        return np.stack([fetched.result()[within] for fetched, within in begun]).astype(np.int64)
 
     def __iter__(self) -> Iterator[Tokens]:
         """Gives every sample, and reads a whole shard at a time."""
         for shard in self._shards:
-            yield from self._source.read(shard.name, functools.partial(self._all_checked, shard))
+            yield from self._source.read(shard.name, functools.partial(self._all_checked, shard, range(shard.samples)))
 
-    def _all_checked(self, shard: Shard, whole: bytes) -> list[Tokens]:
+    def _all_checked(self, shard: Shard, rows: range, records: bytes) -> list[Tokens]:
         size = self._index.record_bytes(shard)
-        return [self._checked(shard, row, whole[row * size : (row + 1) * size]) for row in range(shard.samples)]
+        return [self._checked(shard, row, records[n * size : (n + 1) * size]) for n, row in enumerate(rows)]
 
-    def _begin_fetch(self, number: int) -> Future[Tokens]:
+    def _begin_fetch(self, stretch: int) -> Future[list[Tokens]]:
         """Not in an executor, whose threads would keep a stopped trainer alive while they wait for a server."""
         self._readers.acquire()
-        fetched = in_background(functools.partial(self._fetch, number))
+        first = stretch * self._stretch
+        fetched = in_background(functools.partial(self._fetch, first, min(first + self._stretch, len(self))))
         fetched.add_done_callback(lambda _: self._readers.release())
         return fetched
 
-    def _fetch(self, number: int) -> Tokens:
-        assert 0 <= number < len(self)
-        which = bisect.bisect_right(self._starts, number) - 1
-        shard, row = self._shards[which], number - self._starts[which]
-        size = self._index.record_bytes(shard)
-        span = range(row * size, (row + 1) * size)
-        return self._source.read(shard.name, functools.partial(self._checked, shard, row), span)
+    def _fetch(self, first: int, end: int) -> list[Tokens]:
+        assert 0 <= first < end <= len(self)
+        samples: list[Tokens] = []
+        while (number := first + len(samples)) < end:
+            which = bisect.bisect_right(self._starts, number) - 1
+            shard, start = self._shards[which], self._starts[which]
+            rows, size = range(number - start, min(end - start, shard.samples)), self._index.record_bytes(shard)
+            span = range(rows.start * size, rows.stop * size)
+            samples += self._source.read(shard.name, functools.partial(self._all_checked, shard, rows), span)
+        return samples
 
     def _checked(self, shard: Shard, row: int, record: bytes) -> Tokens:
         sample = record[: self._index.sample_bytes]
@@ -150,14 +164,29 @@ class Samples:
         return np.frombuffer(sample, self._index.token_type)
 
 
-def write(folder: Path, prefix: str, samples: Iterable[bytes]) -> Iterator[Shard]:
+def name_of(prefix: str, number: int) -> str:
+    return f"{prefix}-{number:05}.tokens"
+
+
+def write(folder: Path, prefix: str, samples: Iterable[bytes], first: int = 0) -> Iterator[Shard]:
+    """Each shard is on disk before it is given."""
     remaining = iter(samples)
-    for number, some in enumerate(iter(lambda: list(itertools.islice(remaining, SHARD_SAMPLES)), [])):
+    for number, some in enumerate(iter(lambda: list(itertools.islice(remaining, SHARD_SAMPLES)), []), first):
         *levels, (root,) = _tree(some)
-        with (folder / (name := f"{prefix}-{number:05}.tokens")).open("wb") as file:
+        with (folder / (name := name_of(prefix, number))).open("wb") as file:
             for row, sample in enumerate(some):
                 file.writelines([sample, *(nodes[row >> level ^ 1] for level, nodes in enumerate(levels))])
+            file.flush()
+            os.fsync(file.fileno())
         yield Shard(name, len(some), root.hex())
+
+
+def write_whole(path: Path, content: bytes) -> None:
+    with (partial := path.with_name(path.name + PARTIAL)).open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    partial.replace(path)
 
 
 def _tree(samples: list[bytes]) -> Iterator[list[bytes]]:

@@ -1,14 +1,16 @@
 """Turns documents of any length into the tokens that each would have as a whole."""
 
+import array
 import collections
 import itertools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from .documents import Document
+import numpy as np
 
-PIECES = 256  # so many at once keep all of the tokenizer's cores busy
+from .documents import Document
+from .shards import token_type
 
 # A piece ends where a word does, and is tokenized behind so much of what came before it.
 WORD_END, CONTEXT_CHARACTERS = re.compile(r"(?<=\w)(?=\W)"), 256
@@ -20,35 +22,43 @@ class Piece(NamedTuple):
     is_last: bool
 
 
+class Encoded(NamedTuple):
+    tokens: bytes  # as a shard has them
+    lookalikes: collections.Counter[str]  # of special tokens
+
+
 class Encoder:
     """Text that spells a special token stays text, unless the corpus means those tokens."""
 
     def __init__(self, tokenizer: Any, means_special_tokens: bool = False) -> None:
-        self.tokenizer, self._means_special_tokens = tokenizer, means_special_tokens
-        self.lookalikes: collections.Counter[str] = collections.Counter()
+        self.tokenizer, self.means_special_tokens = tokenizer, means_special_tokens
+        self.vocabulary: int = max(tokenizer.get_vocab().values()) + 1
         added = {number: token.content for number, token in tokenizer.added_tokens_decoder.items() if token.special}
         self._special = added | dict(zip(tokenizer.all_special_ids, tokenizer.all_special_tokens, strict=True))
         self._spelling = re.compile("|".join(map(re.escape, self._special.values())) or "(?!)")
         self._special.pop(tokenizer.unk_token_id, None)  # which any text may need
+        marked, plain = tokenizer("a")["input_ids"], self._encode(["a"])[0]
+        self._start = list(itertools.takewhile(lambda token: token not in plain, marked[:-1] if plain else marked[:1]))
+        self._end = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
 
-    def tokens(self, documents: Iterable[Document]) -> Iterator[list[int]]:
-        end = [] if self.tokenizer.eos_token_id is None else [self.tokenizer.eos_token_id]
-        marked, plain = self.tokenizer("a")["input_ids"], self._encode(["a"])[0]
-        start = list(itertools.takewhile(lambda token: token not in plain, marked[:-1] if plain else marked[:1]))
-        pieces = itertools.chain.from_iterable(map(self._pieces, documents))
-        while some := list(itertools.islice(pieces, PIECES)):
-            encoded = self._encode([piece.before + piece.text for piece in some])
-            contexts = self._encode([piece.before for piece in some])
-            for piece, tokens, context in zip(some, encoded, contexts, strict=True):
-                own = tokens[len(context) :]
-                self.lookalikes.update(self._spelling.findall(piece.text))
-                if not self._means_special_tokens and not self._special.keys().isdisjoint(own):
-                    own = self._spelled_out(own)
-                yield (own if piece.before else start + own) + end * piece.is_last
+    def encode(self, pieces: Sequence[Piece]) -> Encoded:
+        tokens, lookalikes = array.array("I"), collections.Counter[str]()
+        contexts = iter(self._encode([piece.before for piece in pieces if piece.before]))
+        for piece, whole in zip(pieces, self._encode([piece.before + piece.text for piece in pieces]), strict=True):
+            own = whole[len(next(contexts)) :] if piece.before else whole
+            lookalikes.update(self._spelling.findall(piece.text))
+            if not self.means_special_tokens and not self._special.keys().isdisjoint(own):
+                own = self._spelled_out(own)
+            tokens.fromlist((own if piece.before else self._start + own) + self._end * piece.is_last)
+        return Encoded(np.asarray(tokens).astype(token_type(self.vocabulary)).tobytes(), lookalikes)
 
     def _encode(self, texts: list[str]) -> list[list[int]]:
-        options = {"add_special_tokens": False, "split_special_tokens": not self._means_special_tokens}
-        return list(self.tokenizer(texts, verbose=False, **options)["input_ids"])
+        options = {"add_special_tokens": False, "split_special_tokens": not self.means_special_tokens}
+        return (
+            list(self.tokenizer(texts, verbose=False, return_attention_mask=False, **options)["input_ids"])
+            if texts
+            else []
+        )
 
     def _spelled_out(self, tokens: list[int]) -> list[int]:
         """A unigram model has its special tokens among its words, and finds them in any text that it normalises so."""
@@ -56,7 +66,7 @@ class Encoder:
         ids = self.tokenizer.convert_tokens_to_ids
         return [each for token in tokens for each in (ids(letters[token]) if token in letters else [token])]
 
-    def _pieces(self, document: Document) -> Iterator[Piece]:
+    def pieces(self, document: Document) -> Iterator[Piece]:
         if isinstance(document, str):
             yield Piece("", document, True)
             return
