@@ -5,7 +5,6 @@ import json
 import os
 import subprocess
 import sys
-import time
 
 import numpy as np
 import pytest
@@ -96,16 +95,20 @@ def test_it_goes_on_with_no_other_text_or_options_and_keeps_its_work(files, tmp_
     assert contents(tmp_path / "stopped") == before
 
 
+# On two cores, with small batches, so that it has stored some progress when it comes to the pipe.
+COMMAND = """import os
+from swarmweave.train import __main__, text
+os.sched_getaffinity, text.BATCH_CHARACTERS = lambda _: {0, 1}, 2000
+__main__.main()"""
+
+
 def test_killed_on_several_cores_it_gives_the_bytes_of_one(files, tmp_path, monkeypatch):
     monkeypatch.setattr(shards, "SHARD_SAMPLES", 8192)
-    files[0].write_bytes(lines(0, 12_000))
     shard(files, "whole", length=4)
+    os.mkfifo(pipe := tmp_path / "pipe")
     flags = [f"--model={tmp_path}/model", f"--to={tmp_path}/killed", "--length=4", "--held-out=20"]
-    command = [sys.executable, "-m", "swarmweave.train", "shard", *files, *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as first:
-        while not (tmp_path / "killed/training-00002.tokens").exists():
-            assert first.poll() is None
-            time.sleep(0.002)
+    command = [sys.executable, "-c", COMMAND, "shard", *flags, *files]
+    with subprocess.Popen([*command, pipe], stdout=subprocess.PIPE) as first, pipe.open("wb"):
         first.kill()
         assert first.stdout.read() == b""  # which ends only with its workers
     assert "Going on after" in subprocess.run(command, check=True, capture_output=True, text=True).stderr

@@ -253,7 +253,6 @@ def test_in_stretches_each_epoch_has_every_sample_once(tmp_path):
 
 
 def test_a_data_parallel_run_is_dealt_whole_stretches(run, monkeypatch):
-    job_of(run.folder, small("llama"))
     read, samples = [], Job.samples
     monkeypatch.setattr(Job, "samples", lambda job, rows: read.append(rows) or samples(job, rows))
     run.train(steps=4, microbatches=1, rows=4, stretch=4)
