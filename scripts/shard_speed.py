@@ -34,8 +34,11 @@ def main() -> None:
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         documents, path = corpus(flags.megabytes), Path(folder, f"text.{flags.form}")
+        batches = [documents[at : at + AT_ONCE] for at in range(0, len(documents), AT_ONCE)]
         if flags.form == "parquet":
-            parquet.write_table(pyarrow.table({"text": documents}), path, row_group_size=10_000, use_dictionary=False)
+            with parquet.ParquetWriter(path, pyarrow.schema({"text": "string"}), use_dictionary=False) as writer:
+                for batch in batches:  # a child's peak of memory is at least its parent's
+                    writer.write_table(pyarrow.table({"text": batch}))
         else:
             with path.open("w") as file:
                 file.writelines(json.dumps({"text": text}) + "\n" for text in documents)
@@ -44,7 +47,6 @@ def main() -> None:
         subprocess.run([sys.executable, *command], check=True, capture_output=True)
         shard_s, largest_mb = time.monotonic() - began, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1e3
     tokenizer, began = AutoTokenizer.from_pretrained(flags.model).backend_tokenizer, time.monotonic()
-    batches = (documents[at : at + AT_ONCE] for at in range(0, len(documents), AT_ONCE))
     tokens = sum(len(encoding) for batch in batches for encoding in tokenizer.encode_batch_fast(batch))
     alone_s = time.monotonic() - began
     print(

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import itertools
 import random
 import threading
 
@@ -256,7 +257,9 @@ def test_a_data_parallel_run_is_dealt_whole_stretches(run, monkeypatch):
     read, samples = [], Job.samples
     monkeypatch.setattr(Job, "samples", lambda job, rows: read.append(rows) or samples(job, rows))
     run.train(steps=4, microbatches=1, rows=4, stretch=4)
-    assert len({*read}) == len(read) >= 4 and all(rows == tuple(range(rows[0], rows[0] + 4)) for rows in read)
+    numbers = sum(read, ())
+    assert len({*numbers}) == len(numbers) >= 16
+    assert all(number % 4 == 0 or number == before + 1 for before, number in itertools.pairwise(numbers))
 
 
 def test_init_has_served_data_fetched_in_stretches_if_a_step_is_large(tmp_path):
