@@ -40,9 +40,9 @@ func (p *passage) isAhead() bool { return p.key.Base+1 < p.key.Step }
 
 func (p *passage) isComputing() bool { return p.work != nil && !p.work.IsComplete() }
 
-// has reports whether some stage has a stint of a kind.
-func (p *passage) has(is func(*crew.Stint) bool) bool {
-	return slices.ContainsFunc(p.crews, func(c *crew.Crew) bool { return c.Has(is) })
+// lacksTrainers reports whether some stage has none that could take a task.
+func (p *passage) lacksTrainers() bool {
+	return slices.ContainsFunc(p.crews, func(own *crew.Crew) bool { return !own.Has((*crew.Stint).IsReady) })
 }
 
 // accountOf is nil if the volunteer has said nothing of the open step.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/placement"
 	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/step/message"
@@ -22,7 +21,7 @@ const (
 	// A step may get no further for this many times what it should take in all, and for a deadline.
 	patience = 3
 	// Whatever that is, there is time to find a worker that holds it up, and to repair that.
-	leastPatience, mostPatience = 30 * time.Second, time.Hour
+	leastPatience, mostPatience = 20 * time.Second, time.Hour
 )
 
 // piping is the conductor's part in a run with microbatches.
@@ -137,10 +136,10 @@ func (w world) Plan(number, _ uint64) (step.Key, step.Shape, bool) {
 	}
 	p := w.passages[i]
 	holdsUp := func(s *stage) bool {
-		return !p.crews[s.index].Has((*crew.Stint).IsReady) || s.pausesFor(w.tickedAt) != nil || s.holdsMicrobatches()
+		return s.pausesFor(w.tickedAt) != nil || s.holdsMicrobatches()
 	}
 	isOfOneEdition := proto.Equal(p.plan.Controls.GetEdition(), w.stages[0].edition())
-	return p.key, w.shapeOf(p), isOfOneEdition && !controls.Halts(p.plan) && !w.plans.MayChange(0, number) && !slices.ContainsFunc(w.stages, holdsUp)
+	return p.key, w.shapeOf(p), isOfOneEdition && !p.lacksTrainers() && !controls.Halts(p.plan) && !w.plans.MayChange(0, number) && !slices.ContainsFunc(w.stages, holdsUp)
 }
 
 func (w world) Roster(key step.Key) [][]step.Candidate {

@@ -119,6 +119,16 @@ func TestAStageWithoutWorkersAbortsTheStepInAll(t *testing.T) {
 	}
 }
 
+func TestAnOpenStepWaitsADeadlineForAStageWhoseTrainersHaveAllGone(t *testing.T) {
+	s := newPipelineScript(t, 2)
+	s.beginStep(0, 1)
+	s.peers[0].hand.IsAbsent, s.peers[1].hand.IsAbsent = true, true
+	began := s.now
+	if s.finishStep(); s.outcome.Cause != string(step.NoWorker) || (s.now.Sub(began)-scriptedDeadline).Abs() > time.Second || s.outcome.Repairs != nil {
+		t.Errorf("after %v the receipt is %v", s.now.Sub(began), s.outcome)
+	}
+}
+
 func TestAKeyThatAlwaysMisweighsIsNamedAndAbortsFewSteps(t *testing.T) {
 	s, aborts := newSwiftScript(t, 3), 0
 	s.peers[1].name, s.peers[1].hand.ExtraWeight = "mallory", 9

@@ -45,7 +45,7 @@ func (c *Conductor) watchStall(now time.Time, patience time.Duration) {
 	if moves != p.stall.moves || !p.isComputing() {
 		p.stall.moves, p.stall.movedAt = moves, now
 	}
-	if p.stall.movedAt = cmp.Or(p.stall.movedAt, now); now.Sub(latest(p.stall.movedAt, c.bornAt)) <= limit {
+	if p.stall.movedAt = cmp.Or(p.stall.movedAt, now); now.Sub(latest(p.stall.movedAt, c.bornAt)) <= limit || p.lacksTrainers() {
 		return
 	}
 	suspect, isFound := crew.WhoStalls(holders)
@@ -73,6 +73,9 @@ func (c *Conductor) isHeldUpBy(now time.Time, stage int) bool {
 	}
 	if p.askedAt.IsZero() || now.Sub(p.stall.movedAt) <= p.stalledAfter() {
 		return false
+	}
+	if p.lacksTrainers() {
+		return !p.crews[stage].Has((*crew.Stint).IsReady)
 	}
 	suspect, isFound := crew.WhoStalls(c.holders(p))
 	return isFound && suspect.Stage == stage

@@ -23,6 +23,7 @@ type Crew struct {
 	stored   int
 	// Since when one trainer has been ready while the step was needed, and half of them.
 	firstReadyAt, halfReadyAt time.Time
+	mannedAt                  time.Time
 }
 
 // A Stint is one peer's part.
@@ -81,6 +82,9 @@ func (c *Crew) Has(is func(*Stint) bool) bool {
 	}
 	return false
 }
+
+// MannedAt is the time of the last roster in which a peer was ready.
+func (c *Crew) MannedAt() time.Time { return c.mannedAt }
 
 // IsReady reports whether the peer could begin at once, as of the last roster.
 func (s *Stint) IsReady() bool { return s.serves && s.mayWork }

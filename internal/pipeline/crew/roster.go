@@ -147,6 +147,9 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 		if stint.mayWork = !candidate.IsExcused && candidate.Rate > 0; stint.mayWork {
 			slowest, hasRegular = min(slowest, candidate.Rate), hasRegular || !candidate.IsReserve
 		}
+		if stint.IsReady() {
+			c.mannedAt = now
+		}
 		if terms.IsOldest {
 			p.noteIdle(now, c.whyIdle(p, *candidate))
 		}
