@@ -17,13 +17,6 @@ import (
 
 // Package step decides all about a pipeline's steps. This file gives it the reports and the ledger's entries, and is its world.
 
-const (
-	// A step may get no further for this many times what it should take in all, and for a deadline.
-	patience = 3
-	// Whatever that is, there is time to find a worker that holds it up, and to repair that.
-	leastPatience, mostPatience = 20 * time.Second, time.Hour
-)
-
 // piping is the conductor's part in a run with microbatches.
 type piping struct {
 	queue    *step.Queue
@@ -92,11 +85,8 @@ func (c *Conductor) lead(now time.Time) {
 }
 
 func (c *Conductor) propose(now time.Time) {
-	oldest := c.oldest()
-	takes := seconds(min(patience*oldest.roster.TakesS(c.shapeOf(oldest).Microbatches), mostPatience.Seconds()))
-	longest := max(leastPatience, c.stages[0].deadline, takes)
-	c.queue.SetPatience(longest)
-	c.watchStall(now, longest)
+	c.watchStall(now)
+	c.queue.SetPatience(c.oldest().stall.patience)
 	c.reconsider(now)
 	c.endHopeless(now)
 	c.queue.Tick(now, world{c})

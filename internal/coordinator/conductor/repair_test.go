@@ -129,6 +129,16 @@ func TestAnOpenStepWaitsADeadlineForAStageWhoseTrainersHaveAllGone(t *testing.T)
 	}
 }
 
+func TestALoneTrainerThatHangsGainsNoTimeBySeemingSlower(t *testing.T) {
+	s := newSwiftScript(t, 1)
+	s.peers[0].name = "ada"
+	s.beginStep(0)
+	s.peers[0].hand.ComputeS = 1000
+	if s.play(scriptedDeadline+time.Second, waiting); s.outcome.GetCause() != string(step.Overdue) || !strings.HasPrefix(s.outcome.Aborted, "ada") {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
 func TestAKeyThatAlwaysMisweighsIsNamedAndAbortsFewSteps(t *testing.T) {
 	s, aborts := newSwiftScript(t, 3), 0
 	s.peers[1].name, s.peers[1].hand.ExtraWeight = "mallory", 9

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,15 +8,29 @@ import (
 	"github.com/commonweal/swarmweave/internal/step"
 )
 
+const (
+	// A step may get no further for this many times what it should take in all, and for a deadline.
+	patience = 3
+	// Whatever that is, there is time to find a worker that holds it up, and to repair that.
+	leastPatience, mostPatience = 20 * time.Second, time.Hour
+	// If nothing is queued and nothing moves for this long, and for three trips, some worker must be swallowing microbatches.
+	leastStall = 8 * time.Second
+)
+
 // A stall is how long no parcel of a step has arrived, and no cell has been counted.
 type stall struct {
-	moves    int
-	movedAt  time.Time
-	suspects int // so far
+	moves   int
+	movedAt time.Time
+	// These go by the rates of that time, as a trainer that hangs seems ever slower.
+	limit, patience time.Duration
+	suspects        int // so far
 }
 
-// stalledAfter is how long a step in which nothing is queued may stand still, before some worker must be swallowing microbatches.
-func (p *passage) stalledAfter() time.Duration { return max(8*time.Second, seconds(3*p.roster.TripS)) }
+func (c *commons) noteMove(now time.Time, p *passage, moves int) {
+	thrice := func(s float64) time.Duration { return seconds(min(patience*s, mostPatience.Seconds())) }
+	p.stall.moves, p.stall.movedAt, p.stall.limit = moves, now, max(leastStall, thrice(p.roster.TripS))
+	p.stall.patience = max(leastPatience, c.stages[0].deadline, thrice(p.roster.TakesS(c.shapeOf(p).Microbatches)))
+}
 
 func (c *commons) holders(p *passage) []crew.Holder {
 	return each(p.seats, func(seat step.SeatView) crew.Holder {
@@ -31,21 +44,21 @@ func (c *commons) holders(p *passage) []crew.Holder {
 
 // watchStall has a worker fenced that holds the oldest step up, if another can do its work. A neighbour may be denying what
 // that one has sent, so if the step stalls again it is the neighbour's turn.
-func (c *Conductor) watchStall(now time.Time, patience time.Duration) {
+func (c *Conductor) watchStall(now time.Time) {
 	p := c.oldest()
-	holders, moves, limit := c.holders(p), 0, p.stalledAfter()
+	holders, moves, limit := c.holders(p), 0, p.stall.limit
 	for _, h := range holders {
 		if moves += h.Owed - h.Left; h.Queued > 0 {
-			limit = max(limit, patience/2)
+			limit = max(limit, p.stall.patience/2)
 		}
 		for _, sighting := range h.Sightings {
 			moves += int(sighting.Microbatches)
 		}
 	}
-	if moves != p.stall.moves || !p.isComputing() {
-		p.stall.moves, p.stall.movedAt = moves, now
+	if moves != p.stall.moves || !p.isComputing() || p.stall.movedAt.IsZero() {
+		c.noteMove(now, p, moves)
 	}
-	if p.stall.movedAt = cmp.Or(p.stall.movedAt, now); now.Sub(latest(p.stall.movedAt, c.bornAt)) <= limit || p.lacksTrainers() {
+	if now.Sub(latest(p.stall.movedAt, c.bornAt)) <= limit || p.lacksTrainers() {
 		return
 	}
 	suspect, isFound := crew.WhoStalls(holders)
@@ -71,7 +84,7 @@ func (c *Conductor) isHeldUpBy(now time.Time, stage int) bool {
 	if p.work == nil {
 		return c.holdsTrainersUp(now) && now.Sub(p.askedAt) > c.stages[stage].deadline/2 && !p.crews[stage].Has((*crew.Stint).IsReady)
 	}
-	if p.askedAt.IsZero() || now.Sub(p.stall.movedAt) <= p.stalledAfter() {
+	if p.askedAt.IsZero() || now.Sub(p.stall.movedAt) <= p.stall.limit {
 		return false
 	}
 	if p.lacksTrainers() {
