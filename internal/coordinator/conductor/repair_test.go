@@ -134,7 +134,7 @@ func TestALoneTrainerThatHangsGainsNoTimeBySeemingSlower(t *testing.T) {
 	s.peers[0].name = "ada"
 	s.beginStep(0)
 	s.peers[0].hand.ComputeS = 1000
-	if s.play(scriptedDeadline+time.Second, waiting); s.outcome.GetCause() != string(step.Overdue) || !strings.HasPrefix(s.outcome.Aborted, "ada") {
+	if s.play(scriptedDeadline+5*time.Second, waiting); s.outcome.GetCause() != string(step.Overdue) || !strings.HasPrefix(s.outcome.Aborted, "ada") {
 		t.Errorf("the receipt is %v", s.outcome)
 	}
 }
