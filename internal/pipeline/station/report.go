@@ -30,7 +30,7 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 	}
 	report.Idle, report.Leaving, report.SealKey = s.trainer.isIdle, s.isLeaving, s.sealKey.PublicKey().Bytes()
 	report.ComputeS, report.Link = float32(s.trainer.steadyS), float32(s.access.link())
-	if computeS := s.trainer.computeS(now); computeS > 0 {
+	if computeS := s.trainer.computeS(now); computeS > 0 && s.place != nil { // before its first step, the leader knows better what a stage asks of a link
 		rate, _ := s.capacity(computeS)
 		report.Rate = float32(rate * (1 - s.trainer.failing))
 	}
