@@ -19,18 +19,14 @@ var plantedAheadBugs = []plantedBug{
 	{"work that was done ahead outlives the abort of the step before", []edit{
 		{"../coordinator/conductor/passage.go", ` && s.last.Aborted == "" &&`, " &&"},
 	}},
-	{"a gradient of void work may be handed in", []edit{
-		{"../pipeline/station/station.go", "(shift.course.Pipeline.Overlap && !shift.course.Ahead", "(false && !shift.course.Ahead"},
+	{"a trainer works on the state from before an abort", []edit{
+		{inStation + "desk.go", "d.State.Step != key.Base ||", "d.State.Step > key.Base ||"},
+		{"../pipeline/crew/crew.go", "*ask.Base == c.key.Base &&", "*ask.Base <= c.key.Base &&"},
+		{"../peer/core/tasks.go", "case c.At.Step < base:", "case c.At.Step+1 < base:"},
 	}},
 	{"a trainer works on a newer state than the others", []edit{
-		{"../pipeline/station/desk.go", "case state.Step == base &&", "case state.Step >= base &&"},
-	}},
-	{"a repeat counts in every stage", []edit{
-		{"../pipeline/station/census.go", "return m.countedIn>>position&1 == 1", "return m.countedIn>>position&1 == 2"},
-	}},
-	{"a microbatch that is still moving is dealt again", []edit{
-		{"../pipeline/dealer/census.go", "c.resting.RemoveAll(moving)", "_ = moving"},
-		{"../pipeline/dealer/census.go", " && !moving.Has(number)", ""},
+		{inStation + "desk.go", "d.State.Step != key.Base ||", "d.State.Step < key.Base ||"},
+		{"../pipeline/crew/crew.go", "*ask.Base == c.key.Base &&", "*ask.Base >= c.key.Base &&"},
 	}},
 }
 

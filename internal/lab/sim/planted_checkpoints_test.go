@@ -43,10 +43,10 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 			{inRegistrar + "part.go", "s.file.UnauditedStep = author.UnauditedStep", "s.file.UnauditedStep = 0"},
 		}},
 		{"one key checks itself", []edit{
-			{inRegistrar + "team.go", "return team{author.id(), checker.id(), pb.Checkpoint_BASIS_TWO_KEYS}", "return team{author.id(), author.id(), pb.Checkpoint_BASIS_TWO_KEYS}"},
+			{inRegistrar + "computers.go", "return team{author.id(), others[i].id(), basis}", "return team{author.id(), author.id(), basis}"},
 		}},
 		{"an archive that computes is passed over", []edit{
-			{inRegistrar + "team.go", "return cmp.Compare(faults(a), faults(b))", "return cmp.Or(cmp.Compare(a.basis, b.basis), cmp.Compare(faults(a), faults(b)))"},
+			{inRegistrar + "team.go", "first(areTwins(b), areTwins(a)), cmp.Compare(faults(a)", "cmp.Compare(a.basis, b.basis), first(areTwins(b), areTwins(a)), cmp.Compare(faults(a)"},
 		}},
 	},
 	singleWaits: {

@@ -28,7 +28,8 @@ var alwaysPlanted = []string{
 	"a commit does not wait for the disks",
 	"a step commits with whoever is left",
 	"a stage commits a step that another has aborted",
-	"the stages' microbatches are not compared",
+	"a step commits before all its microbatches are in",
+	"a repair takes the place of its peer's first sum",
 	"a hand-in on other weights is counted",
 	"the checker is not waited for",
 	"only the last checkpoint is kept",
@@ -70,7 +71,7 @@ var plantedBugs = []plantedBug{
 		{"member/storage.go", " && vector.Checksum(data) == s.fingerprint.Checksum(chunk)", ""},
 	}},
 	{"linked groups count alike, whatever their weights", []edit{
-		{"member/reduce.go", "mean, s.means[group].Weight)", "mean, 1)"},
+		{"member/reduce.go", "weight: held.Weight}", "weight: 1}"},
 	}},
 	{"a kept result is served without a look at its digest", []edit{
 		{"member/result.go", "return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)", "return r.whole() && bytes.Equal(nil, nil)"},
@@ -94,7 +95,7 @@ var plantedBugs = []plantedBug{
 `},
 	}},
 	{"a step is decided while its plan may be changing", []edit{
-		{"../coordinator/conductor/decide.go", "if s.awaitsPlan() {", "if false {"},
+		{"../coordinator/conductor/decide.go", " || s.awaitsPlan() {", " {"},
 	}},
 	{"a new conductor forgets what the peers were doing", []edit{
 		{"../coordinator/conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
@@ -146,41 +147,25 @@ var plantedBugs = []plantedBug{
 }
 
 var plantedTrainingBugs = []plantedBug{
-	{"each stage of a pipeline commits by itself", []edit{
-		{"../pipeline/barrier/barrier.go", "if !b.isPipeline {", "if true {"},
-	}},
 	{"a stage commits a step that another has aborted", []edit{
-		{"../pipeline/barrier/barrier.go", "; failed >= 0 {", "; failed > 0 {"},
+		{inConductor + "outcome.go", `if s.verdict.GetAborted() == "" {`, "if !s.isDecided() {"},
+		{"../pipeline/outcome/outcome.go", `(r.Aborted == "") == (step[0].Aborted == "")`, "true"},
 	}},
-	{"a station takes frames of another plan or step", []edit{
-		{"../pipeline/station/station.go", "pipeline.KeyOf(shift.course) == key })", "key.Step > 0 })"},
-	}},
-	{"a station follows a plan that its peer has not acknowledged", []edit{
-		{"../pipeline/station/station.go", " && fits(course, schedule) {", " {"},
+	{"a station keeps to a plan that its peer has left", []edit{
+		{inStation + "station.go", " || (schedule != nil && a.Key.Plan < schedule.Plan)", " || (schedule != nil && false)"},
+		{inStation + "desk.go", " && key.Plan == schedule.Plan:", ":"},
 	}},
 	{"a plan takes over a step whose microbatches have begun", []edit{
 		{"../coordinator/conductor/plans.go", "max(s.step, s.firstUnpiped())", "s.step"},
 	}},
 	{"a new conductor gives a plan the step that the old one had dealt", []edit{
-		{"../coordinator/conductor/pipeline.go", "(p.Step <= s.inheritedStep &&", "(false &&"},
+		{inConductor + "pipeline.go", "number = work.Key().Step + 1", "if c.tickedAt.Sub(c.bornAt) > 5*time.Second {\nnumber = work.Key().Step + 1\n}"},
 	}},
 	{"microbatches are dealt while a plan for their step is being stored", []edit{
-		{"../coordinator/conductor/pipeline.go", "!c.plans.MayChange(0, step)", "true"},
+		{"../coordinator/conductor/pipeline.go", "!w.plans.MayChange(0, number)", "true"},
 	}},
-	{"a new conductor deals the old one's numbers again", []edit{
-		{"../coordinator/conductor/pipeline.go", "config.Inherited = step <=", "config.Inherited = false && step <="},
-	}},
-	{"a microbatch that a silent peer may have is sent to another", []edit{
-		{"../pipeline/station/microbatch.go", "case !m.parcel.exposed:", "case !m.parcel.exposed || (gone && m.data != nil):"},
-	}},
-	{"a repeated activation is taken twice", []edit{
-		{"../pipeline/station/assembly.go", " && n.fates[ticket] == 0 && !n.isVoid(ticket))", ")"},
-	}},
-	{"a stage closes before its microbatches are done", []edit{
-		{"../pipeline/dealer/deal.go", "underWay == 0 && !awaits", "underWay <= 1 && !awaits"},
-	}},
-	{"the stages' microbatches are not compared", []edit{
-		{"../coordinator/warrant/batch.go", `if why == "" {`, `if why == "" || step.IsWhole {`},
+	{"a new conductor deals an open step anew", []edit{
+		{inConductor + "pipeline.go", "c.queue.Stored(message.ToEntry(entry))", "c.queue.Stored(step.Entry{Number: entry.Number})"},
 	}},
 	{"a moved peer's hand-in counts in its new stage", []edit{
 		{"../checkpoint/replica/binding.go", "\t\tr.member.Withdraw(s.Step)\n", ""},
@@ -233,8 +218,9 @@ var plantedPeerTrainingBugs = []plantedBug{
 		{"../peer/core/contribute.go", "isBound = c.held.Bind(now, c.Trainer)", "c.held.NoteTrainer(now, c.Trainer)"},
 		{"../peer/core/contribute.go", " || !c.held.IsStale(at) {", " || !c.held.IsStale(at) || true {"},
 	}},
-	{"a hand-in does not wait for the microbatches", []edit{
-		{"../peer/core/tasks.go", "if c.unanswered == 0 && c.isPiped() {", "if c.unanswered == 0 {"},
+	{"a trainer that hands in once does not wait for the microbatches", []edit{
+		{inStation + "desk.go", "s.worker.Once, s.trainer.isIdle = !sitter.Contributes, false", "s.trainer.isIdle = false"},
+		{"../peer/core/tasks.go", "case c.sitting.IsOver():", "case c.sitting.IsOver() || c.unanswered == 0 && !c.Contributes:"},
 	}},
 }
 
@@ -267,7 +253,7 @@ func TestPlantedLongBugs(t *testing.T) {
 
 var plantedArchiveBugs = []plantedBug{
 	{"one stage of a pipeline rolls back by itself", []edit{
-		{"../pipeline/barrier/barrier.go", "\t\tb.rollBack(step)\n", ""},
+		{"../pipeline/outcome/outcome.go", "furthest != nil {\n\t\t\tr.Rollbacks", "false {\n\t\t\tr.Rollbacks"},
 	}},
 	{"a trainer keeps the steps that were given up", []edit{
 		{"../checkpoint/replica/replica.go", " && !r.shelf.Rollbacks().Undid(at.Step) &&", " &&"},
@@ -375,24 +361,16 @@ func TestPlantedTargetBugs(t *testing.T) {
 	plantAll(t, plantedTargetBugs, Averaging.WithTarget(), "^TestTargetSeeds$")
 }
 
-var plantedOverlapBugs = []plantedBug{
-	{"only the hand-in of a peer that was not released starts the clock", []edit{
-		{"../coordinator/conductor/early.go", "case seat.isEarly():", "case seat.wasReleased():"},
-		{"../coordinator/conductor/stage.go", "now.Sub(s.closedAt) > s.deadline {", "now.Sub(s.closedAt) > 4*s.deadline {"},
-	}},
-}
-
-func TestPlantedOverlapBugs(t *testing.T) {
-	t.Parallel()
-	plantAll(t, plantedOverlapBugs, Overlap, "^TestOverlapSeeds$")
-}
-
 var plantedHangBugs = []plantedBug{
-	{"a stage in which nobody hands in keeps the others waiting", []edit{
-		{"../coordinator/conductor/stage.go", "now.Sub(s.closedAt) > s.deadline {", "now.Sub(s.closedAt) > 4*s.deadline {"},
+	{"a stage whose trainers hang keeps the others waiting", []edit{
+		{inConductor + "outcome.go", "s.bornAt)) > s.deadline", "s.bornAt)) > 20*s.deadline"},
+		{inConductor + "pipeline.go", "c.queue.SetPatience(", "c.queue.SetPatience(10 * "},
 	}},
-	{"the dealer waits for a hung trainer", []edit{
-		{"../pipeline/dealer/patience.go", "return exceeds(w.claimedS) ||", "return exceeds(10*w.claimedS) ||"},
+	{"a hung trainer is waited for", []edit{
+		{inStation + "trainer.go", "t.quiet <= t.patience() {", "t.quiet <= 20*t.patience() {"},
+		{"../step/repair.go", " || s.pace.isStalled:", ":"},
+		{inConductor + "stall.go", "work.Suspect(suspect.Worker)", "_ = work"},
+		{inConductor + "pipeline.go", "c.queue.SetPatience(", "c.queue.SetPatience(10 * "},
 	}},
 }
 

@@ -35,7 +35,7 @@ var plantedProductionBugs = []plantedBug{
 		{"../coordinator/warrant/copies.go", "const LeastDisks = 2", "const LeastDisks = 1"},
 	}},
 	{"a production run exports one machine's state", []edit{
-		{"../checkpoint/checkpoint.go", "len(named.GetComputedBy()) < 2", "len(named.GetComputedBy()) < 1"},
+		{"../checkpoint/checkpoint.go", "len(by) < 2", "len(by) < 1"},
 	}},
 	{"a production run settles one machine's state", []edit{
 		{"../checkpoint/registrar/record.go", "!l.view.IsProduction && l.hasLongBeenAlone(record)", "l.hasLongBeenAlone(record)"},
