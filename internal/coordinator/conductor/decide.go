@@ -23,6 +23,9 @@ func (s *stage) decide(now time.Time) {
 	}
 	doubt := "the result was put in doubt at the hard end, too late to make another: see who was dropped, or set a longer deadline"
 	switch decision := s.round.Decide(now, !fit); {
+	case decision.Abort != "" && s.awaitsContributions() && !now.Before(s.round.HardEnd()):
+		s.abort(now, fmt.Sprintf("microbatches that were lost late in the round had not been computed again by the hard end, "+
+			"1.5 times the deadline of %v and 5 s: set a longer deadline", s.deadline))
 	case decision.Abort != "":
 		if last := s.lastKeeper(); last != nil {
 			last.onNoticeUntil = s.step + stepsOnNotice

@@ -62,7 +62,8 @@ type scriptedPeer struct {
 	sketch      *pb.Sketch
 	standing    *pb.Standing
 	traffic     *pb.Traffic
-	hand        *Hand // in a pipeline
+	hand        *Hand            // in a pipeline
+	edit        func(*pb.Report) // or nil
 	miss        *pb.Miss
 	leaving     bool
 }
@@ -172,6 +173,9 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	}
 	if p.hand != nil {
 		p.hand.Fill(r)
+	}
+	if p.edit != nil {
+		p.edit(r)
 	}
 	return r
 }

@@ -1,0 +1,143 @@
+package conductor
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// allLack is the progress of peers that all wait for some seats' parts.
+func allLack(seats ...uint32) func(int) *pb.Progress {
+	return func(int) *pb.Progress {
+		p := waiting(0)
+		for _, seat := range seats {
+			p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: seat, PartsMissing: 1})
+		}
+		return p
+	}
+}
+
+// loseTheLastLate has the last of three peers hand in with the others, and die late in the round with its upload unfinished.
+func loseTheLastLate(t *testing.T, othersStall bool) (s *script, timedAt time.Time) {
+	s = newSwiftScript(t, 3)
+	for s.play(paceEvery, allLack(2)); !s.round.IsTimed(); {
+		s.play(paceEvery, allLack(2))
+	}
+	timedAt = s.round.StartedAt()
+	s.play(scriptedDeadline*3/4, allLack(2))
+	s.peers[0].hand.Stalls, s.peers[1].hand.Stalls, s.peers[2].dead = othersStall, othersStall, true
+	s.play(scriptedDeadline/4, allLack(2))
+	return s, timedAt
+}
+
+func TestARepairIsFoldedInAndHasTimeOfItsOwnToArrive(t *testing.T) {
+	s, _ := loseTheLastLate(t, false)
+	s.play(4*time.Second, allLack(0, 1))
+	s.finishStep()
+	s.checkWhole(3)
+	contributions := 0
+	for _, member := range s.outcome.Members {
+		contributions += len(member.Contributions)
+	}
+	if len(s.outcome.Members) != 2 || contributions < 3 || s.outcome.Totals().Weight != 60 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
+func TestARepairNeverRestartsTheClock(t *testing.T) {
+	s, timedAt := loseTheLastLate(t, true)
+	if !s.schedule.AwaitsMore {
+		t.Error("the owners are not told to wait")
+	}
+	s.finishStep()
+	if took := s.now.Sub(timedAt); !strings.Contains(s.outcome.Aborted, "computed again") || took > scriptedHardEnd {
+		t.Errorf("after %v the receipt is %v", took, s.outcome)
+	}
+}
+
+func TestTheClockWaitsForTheLastContribution(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.peers[2].hand.ComputeS = 5
+	s.beginStep(2)
+	if s.play(4*time.Second, allLack(0)); !s.started() || s.round.IsTimed() || s.elapsed(s.now) > paceEvery {
+		t.Errorf("the round has run for %v", s.elapsed(s.now))
+	}
+}
+
+func TestAPeerWithoutMicrobatchesOwnsAndKeepsTheResult(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.peers[2].hand = &Hand{IsAbsent: true, IsIdle: true}
+	s.beginStep()
+	s.finishStep()
+	s.checkWhole()
+	owns := slices.ContainsFunc(s.outcome.Slices, func(slice *pb.Slice) bool { return slice.Owner == 3 })
+	if m := s.outcome.Members; len(m) != 3 || m[2].HandIn != allreduce.NoData || !m[2].OnDisk || !owns || s.outcome.Attempt != 1 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
+func TestADeadWorkersContributionOutlivesALeaderBeforeTheClockRuns(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.peers[0].hand.ComputeS = 5
+	s.beginStep(0)
+	s.peers[2].dead = true
+	s.play(4*time.Second, waiting)
+	for _, p := range s.peers {
+		p.schedule, p.hello.Schedule = nil, nil // so that only the ledger can tell
+	}
+	s.takeOver()
+	s.peers[0].hand.Stalls = false
+	s.finishStep()
+	if s.checkWhole(3); !s.hasMember(2) || s.outcome.Repairs[0].Cells > 0 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
+func TestAHandInThatDoesNotFitItsAccountCostsNoStep(t *testing.T) {
+	for name, garble := range map[string]func(*pb.Report){
+		"of another try":     func(r *pb.Report) { r.HandIn.Entry++ },
+		"of another weight":  func(r *pb.Report) { r.HandIn.Weight++ },
+		"of another seat":    func(r *pb.Report) { r.HandIn.Contributions[0].Seat += 7 },
+		"of other cells":     func(r *pb.Report) { r.HandIn.Contributions[0].Cells = []uint32{0, 60} },
+		"without its makeup": func(r *pb.Report) { r.HandIn.Contributions = nil },
+		"that never comes":   func(r *pb.Report) { r.HandIn = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwiftScript(t, 3)
+			s.peers[1].edit = func(r *pb.Report) {
+				if r.HandIn = proto.CloneOf(r.HandIn); len(r.HandIn.GetContributions()) > 0 {
+					garble(r)
+				}
+			}
+			s.finishStep()
+			if s.checkWhole(2); s.outcome.Members[1].Weight > 0 {
+				t.Errorf("the receipt is %v", s.outcome)
+			}
+		})
+	}
+}
+
+func TestAPeerCannotGoBackToAnEarlierHandIn(t *testing.T) {
+	s := newSwiftScript(t, 2)
+	var first *pb.HandIn
+	s.peers[0].edit = func(r *pb.Report) {
+		if len(r.HandIn.GetContributions()) == 1 {
+			first = r.HandIn
+		} else if len(s.seats[0].contributions) > 1 && r.Number%2 == 0 {
+			r.HandIn = first
+		}
+	}
+	s.beginStep(1)
+	s.peers[1].dead = true
+	s.play(10*time.Second, waiting)
+	s.finishStep()
+	if s.checkWhole(2); s.outcome.Attempt > 3 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
