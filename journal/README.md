@@ -296,3 +296,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Witnesses give the ledger back](690-witnesses-give-back.md)
 - [A stage checks its own gradient](660-a-stage-checks-its-gradient.md)
 - [Activations nearer their limit](624-activations-nearer-their-limit.md)
+- [Several contributions from a peer: fold them](640-folding-contributions.md)
+- [Coding on all cores, outside the lock](641-coding-on-all-cores.md)

@@ -57,10 +57,10 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"the planner may recode the result after the close", "codings.go", "if r.fixed {", "if false {", "closed membership"},
 	{"a new result keeps its attempt", "codings.go", "r.retry()", "", "a retry does not go"},
 	{"a successor forgets the codings", "takeover.go", "slices.Clone(h.Codings), h", "slices.Repeat(h.Codings[:min(1, len(h.Codings))], r.seats), h", "would record"},
-	{"a replaced hand-in keeps its attempt", "replace.go", "r.retry()", "", "a retry does not go|its digest is of"},
+	{"a replaced hand-in keeps its attempt", "replace.go", "r.retry()", "", "a retry does not go|the membership closes"},
 	{"a replaced hand-in restarts the clock", "replace.go", "p.grace = max(p.grace, now.Sub(r.startedAt))", "r.startedAt = now", "past its due time|still open"},
 	{"a replaced hand-in has no time of its own", "replace.go", "now.Sub(r.startedAt)", "0", "not known to be late"},
-	{"a closed membership keeps its hand-ins", "replace.go", " || p.rejected", " || p.rejected || r.fixed", "has replaced|a retry does not go"},
+	{"a closed membership keeps its hand-ins", "replace.go", " || p.rejected", " || p.rejected || r.fixed", "has replaced|the membership closes"},
 	{"the ledger does not fence", "takeover_test.go", "if epoch == l.epoch {", "if true {", "second outcome"},
 }
 
