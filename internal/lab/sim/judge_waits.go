@@ -64,7 +64,7 @@ func asksFor(report *pb.Report, step uint64) bool {
 func (j *judge) checkStep(t *term, report *pb.Report) {
 	w, step := j.w, j.w.ledger.openStep(0)
 	plan := w.ledger.planFor(step)
-	if !w.isPipelined() || plan == nil || controls.Halts(plan) {
+	if isBeyondTheEnd := w.isEnding && step > w.round; !w.isPipelined() || plan == nil || controls.Halts(plan) || isBeyondTheEnd {
 		return
 	}
 	c := j.stepClock
