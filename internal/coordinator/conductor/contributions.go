@@ -30,6 +30,9 @@ func (s *stage) followStep(now time.Time, work *step.Step) {
 	if s.isDecided() && s.verdict.Aborted == "" && s.awaitsContributions() {
 		s.withdraw(now, "the step's contributions have changed")
 	}
+	if s.started() && !s.isDecided() {
+		s.round.StartEarly(now)
+	}
 	if work == nil || !s.isOpen() || s.holdsHandIns() {
 		return
 	}
@@ -48,7 +51,7 @@ func (s *stage) followStep(now time.Time, work *step.Step) {
 	case s.round.IsTimed():
 	case s.areAll:
 		s.start(now, now)
-	case s.started() || slices.ContainsFunc(s.seats, hasContributed):
+	case !s.started() && slices.ContainsFunc(s.seats, hasContributed):
 		s.start(now, time.Time{})
 	}
 }
@@ -169,7 +172,8 @@ func (s *seat) hasLost(id step.ID) bool {
 		return false
 	}
 	hasReported := s.hello != nil && s.last.Step == s.stage.step
-	return s.gone != nil || (hasReported && !(s.stage.holdsHandIns() && s.hasAmong(s.offer().GetContributions(), id)))
+	isHeld := s.stage.holdsHandIns() && s.hasAmong(s.offer().GetContributions(), id)
+	return s.gone != nil || (hasReported && !isHeld)
 }
 
 // roundNews is what the stage's step is to know. A contribution that is still on its way counts as delivered, so that a fence

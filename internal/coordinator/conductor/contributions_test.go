@@ -141,3 +141,34 @@ func TestAPeerCannotGoBackToAnEarlierHandIn(t *testing.T) {
 		t.Errorf("the receipt is %v", s.outcome)
 	}
 }
+
+func TestANewLeaderGoesOnCountingTheAttemptsOfARoundWhoseClockHasNotStarted(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.peers[0].hand.ComputeS, s.peers[1].hand.ComputeS = 5, 5
+	s.beginStep(0, 1)
+	s.peers[2].dead = true
+	s.play(5*time.Second, allLack(2))
+	attempt := s.schedule.Attempt
+	s.takeOver()
+	s.peers[2].dead, s.peers[2].restarts, s.peers[2].hand = false, 1, &Hand{IsAbsent: true}
+	if s.play(2*time.Second, waiting); attempt < 2 || !s.seats[2].isMember() || s.schedule.Attempt <= attempt {
+		t.Errorf("attempt %d is followed by %v", attempt, s.schedule)
+	}
+}
+
+func TestANewLeaderLetsInAPeerWhoseTrainerHasComeAndNeedNotHandIn(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.peers[2].hand = &Hand{IsAbsent: true, IsIdle: true}
+	s.peers[2].edit = func(r *pb.Report) { r.HasTrainer = false }
+	s.finishStep()
+	s.beginStep(0)
+	if s.seats[2].isMember() {
+		t.Fatal("it is a member without a trainer")
+	}
+	s.takeOver()
+	s.peers[2].edit, s.peers[0].hand.Stalls = nil, false
+	s.finishStep()
+	if s.finishStep(); !s.hasMember(2) {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}

@@ -168,7 +168,7 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it has no trainer, and is there to aggregate")
 	case s.isCatchingUp(seat):
 		return s.catchingUp(seat)
-	case seat.absent:
+	case seat.absent && !s.isPipelined(): // there it need not hand in, and the step knows whom to wait for
 		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it missed an earlier deadline, and is expected again once it hands in on time")
 	case running && seat.hello != nil && !seat.last.HasTrainer:
 		seat.isNewcomer = seat.isNewcomer || !s.started()

@@ -124,6 +124,8 @@ func (s *stage) recover(now time.Time) {
 	if s.started() {
 		s.start(now, s.round.StartedAt())
 		s.reprieve(now)
+	} else if s.isPipelined() && (s.round.Attempt() > 1 || s.count((*seat).Known) > 0) {
+		s.start(now, time.Time{}) // it was under way, so a retry must be a new attempt
 	}
 	for _, seat := range s.seats {
 		s.noteHandIn(now, seat)
