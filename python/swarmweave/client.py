@@ -6,6 +6,7 @@ import logging
 import os
 import socket
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -136,6 +137,7 @@ class Line:
         connection = socket.socket(socket.AF_UNIX)
         self.client, self.op, self.connection = client, op, connection
         self.unread, self.warned = bytearray(), False
+        self.has_asked, self._sending = threading.Event(), threading.Lock()
         connection.settimeout(FROZEN_AFTER_S)
         forks.close_in_children(connection)
         try:
@@ -152,6 +154,7 @@ class Line:
             with contextlib.suppress(ConnectionError):  # the next read says why
                 socket.send_fds(self.connection, [b" "], [descriptor])
         self.send({"op": self.op, "folder": str(self.client.path.resolve().parent), **request})
+        self.has_asked.set()
 
     def hang_up(self) -> None:
         """Ends the call from any thread."""
@@ -163,7 +166,8 @@ class Line:
 
     def stream(self, pieces: Iterable[bytes | memoryview]) -> None:
         """Takes no more pieces once the peer has hung up. The next read says why."""
-        all(map(self._send, pieces))
+        with self._sending:
+            all(map(self._send, pieces))
 
     def _send(self, data: bytes | memoryview) -> bool:
         """Waits for a paused peer as a read does. With only a part sent, each would wait for the other."""

@@ -61,10 +61,11 @@ class Run(Message):
 
 @dataclass(frozen=True)
 class Member(Message):
-    """One contribution to an average. `hand_in` names its values, and `bits` is how finely it sent them.
+    """One peer in an average. `hand_in` names its values, and `bits` is how finely it sent them.
 
     It was averaged with `weight`. Only old receipts have a larger `claimed_weight`. In a training run, `size` is its
     norm over the most that is usual for its weight, and `agreement` its cosine to the other members' gradients.
+    In a pipeline it has `contributions`, each with a serial, a weight and a count of microbatches.
     """
 
     id: str
@@ -75,6 +76,7 @@ class Member(Message):
     claimed_weight: float | None = None
     size: float | None = None
     agreement: float | None = None
+    contributions: Sequence[Json] = ()
 
 
 @dataclass(frozen=True)
@@ -85,6 +87,16 @@ class Drop(Message):
     name: str
     reason: str
     detail: str
+
+
+@dataclass(frozen=True)
+class Repair(Message):
+    """A peer of a pipeline whose microbatches were taken from it."""
+
+    id: str
+    name: str
+    fault: str
+    microbatches: int
 
 
 @dataclass(frozen=True)
@@ -115,6 +127,8 @@ class Receipt(Message):
     microbatches: int = 0  # in a pipeline, those that the step was to have
     microbatches_before: int = 0  # and all earlier steps together
     aborted: str = ""
+    cause: str = ""  # in a pipeline, the kind of an abort
+    repairs: Sequence[Repair] = ()
     rolled_back_to: int | None = None
     excerpt: bool = False
     suspended: Sequence[Drop] = ()  # the peers that this step has put out of the later ones
@@ -133,5 +147,6 @@ class Receipt(Message):
         dropped = [Drop.parse(drop) for drop in json.get("dropped") or []]
         back = next((b["to_step"] for b in json.get("rollbacks", []) if b["at_step"] == json["step"]), None)
         suspended = tuple(Drop.parse(drop) for drop in json.get("suspended", []))
-        lists = {"listed": members, "dropped": dropped, "suspended": suspended}
+        repairs = tuple(Repair.parse(repair) for repair in json.get("repairs", []))
+        lists = {"listed": members, "dropped": dropped, "suspended": suspended, "repairs": repairs}
         return super().parse(json | lists | {"rolled_back_to": back})

@@ -8,7 +8,7 @@ from torch import nn
 
 import bad_volunteers
 import swarmweave
-from swarmweave.torch import DiLoCo, Optimizer, activations, sizes
+from swarmweave.torch import DiLoCo, Optimizer, sizes
 from swarmweave.torch.passes import Job, Passes, Work
 
 
@@ -194,7 +194,7 @@ def test_a_wild_activation_is_refused_and_its_size_told(value, is_taken):
     answer = do(
         Passes(Job(None, None, None, None, 8), module, Work(1, 1)), "forward", task, safetensors.torch.save(given)
     )
-    assert (activations.LOST not in safetensors.torch.load(answer)) == is_taken
+    assert bool(answer) == (not task.get("bad_input")) == is_taken
     assert (task["input_size"] <= 5) == is_taken and task["input_size"] >= 4
 
 

@@ -1,6 +1,7 @@
 """What a pipeline's neighbour sends costs one microbatch at most, and a few times its size in memory."""
 
 import contextlib
+import copy
 import threading
 import time
 
@@ -14,7 +15,7 @@ import swarmweave
 from swarmweave.client import Client
 from swarmweave.torch import Part, Stage
 from swarmweave.torch.passes import Job, Passes, Work
-from swarmweave.torch.replica import Replica
+from swarmweave.torch.seal import Seal
 
 BOMBS = {
     "broadcast": {"": torch.ones(4000, 1).char(), "/scales": torch.ones(1, 1000), "/like": torch.empty(0, 1)},
@@ -113,93 +114,70 @@ def test_a_stage_shows_its_sketch_before_its_microbatches(swarm_of, together, mo
     assert all(shown)
 
 
-def test_a_step_aborts_if_a_replicas_weights_change_amid_its_microbatches(swarm_of, together):
+def slightly(module):
+    module[1].weight.data[0, 0] += 1e-6
+
+
+def so_that_a_backward_pass_fails(module):
+    with torch.no_grad():
+        module[1].weight.add_(1)
+
+
+def wildly(module):
+    module[1].weight.data[0, 0] = 30
+
+
+@pytest.mark.parametrize(
+    ("spoilt", "spoil", "dies"), [(1, slightly, False), (0, so_that_a_backward_pass_fails, False), (1, wildly, True)]
+)
+def test_nothing_counts_of_a_replica_whose_weights_change_amid_its_microbatches(
+    swarm_of, together, monkeypatch, spoilt, spoil, dies
+):
+    """Not even if it dies before it has checked its state."""
     swarm, *_ = swarm_of(None, stages=2, microbatches=16, activation_bytes=1000, placement="random", sharing="equal")
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
-    mishap, steps = threading.Lock(), {}
+    model = nn.Sequential(*(nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4)) for _ in range(2)))
+    mishap, victims, check, ones = threading.Lock(), [], Seal.check_output, torch.ones(2, 4)
 
-    def train(peer):
-        def build(stage):
-            def spoil(module, _):
-                time.sleep(0.03)  # so that both replicas get some
-                if stage == 1 and steps.get(peer) == 2 and mishap.acquire(blocking=False):
-                    module.weight.data[0, 0] += 1e-6
-
-            module = nn.Linear(4, 4)
-            module.register_forward_pre_hook(spoil)
-            return Part(module, torch.optim.SGD(module.parameters()))
-
-        peer.wait_for(peers=2)
-        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
-        while stage.next_step <= 4:
-            steps[peer] = stage.next_step - 1
-            stage.step()
-
-    together(train, peers)
-    assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 1)]
-
-
-def test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_fail(swarm_of, together):
-    swarm, *_ = swarm_of(None, stages=2, microbatches=16, activation_bytes=1000, placement="random", sharing="equal")
-    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
-    mishap, steps = threading.Lock(), {}
-
-    def train(peer):
-        def build(stage):
-            def spoil(module, *_):
-                time.sleep(0.03)  # so that both replicas get some
-                if stage == 0 and steps.get(peer) == 2 and mishap.acquire(blocking=False):
-                    with torch.no_grad():
-                        module[1].weight.add_(1)
-
-            module = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
-            module.register_forward_hook(spoil)
-            return Part(module, torch.optim.SGD(module.parameters()))
-
-        peer.wait_for(peers=2)
-        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
-        while stage.next_step <= 4:
-            steps[peer] = stage.next_step - 1
-            stage.step()
-
-    together(train, peers)
-    assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 0)]
-
-
-def test_a_step_aborts_if_a_replica_whose_weights_changed_dies_before_it_checks(swarm_of, together, monkeypatch):
-    settings = {"stages": 2, "microbatches": 16, "activation_bytes": 1000, "placement": "random", "sharing": "equal"}
-    swarm, *_ = swarm_of(None, deadline="15s", **settings)  # the step may wait that long for the weight of the dead
-    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
-    mishap, steps, victim, verify = threading.Lock(), {}, threading.local(), Replica.verify
-
-    def die_or_verify(replica):
-        if hasattr(victim, "peer"):
-            victim.peer.daemon.kill()
+    def die_or_check(seal):
+        if dies and victims and victims[0][1] is threading.current_thread():
+            victims[0][0].daemon.kill()
             raise SystemExit
-        return verify(replica)
+        return check(seal)
 
     def train(peer):
-        def build(stage):
-            def spoil(module, _):
+        def build(number):
+            def strike(module, *_):
                 time.sleep(0.03)  # so that both replicas get some
-                if stage == 1 and steps.get(peer) == 2 and mishap.acquire(blocking=False):
-                    module.weight.data[0, 0], victim.peer = 30, peer
+                if number == spoilt and len(works) == 2 and mishap.acquire(blocking=False):
+                    spoil(module)
+                    victims.append((peer, threading.current_thread(), works))
 
-            module = nn.Linear(4, 4)
-            module.register_forward_pre_hook(spoil)
-            return Part(module, torch.optim.SGD(module.parameters()))
+            module = copy.deepcopy(model[number])
+            (module.register_forward_pre_hook if spoilt else module.register_forward_hook)(strike)
+            return Part(module, torch.optim.SGD(module.parameters(), lr=0.1))
 
         peer.wait_for(peers=2)
-        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
+        works, stage = [], Stage(peer, build, lambda *_: (ones, ones), nn.functional.mse_loss)
         with contextlib.suppress(SystemExit):
-            while stage.next_step <= 3:
-                steps[peer] = stage.next_step - 1
-                stage.step()
+            while stage.next_step <= 4:
+                works.append(stage.step())
+            return works[-1].stage, stage.part.module.state_dict()
 
-    monkeypatch.setattr(Replica, "verify", die_or_verify)
-    together(train, peers)
-    why = [r.aborted or "" for r in swarm.receipts() if r.step == 3]
-    assert any("on other weights" in reason for reason in why), why
+    monkeypatch.setattr(Seal, "check_output", die_or_check)
+    ends = [end for end in together(train, peers) if end]
+    ((victim, _, works),) = victims
+    assert dies or works[2].receipt is None
+    assert [(r.aborted, r.weight) for r in swarm.receipts()] == [("", 16)] * 8
+    assert not any(m.weight for r in swarm.receipts() if r.step == 3 for m in r.members if m.name == victim.dir.name)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    for _ in range(4):
+        optimizer.zero_grad()
+        nn.functional.mse_loss(model(ones), ones).backward()
+        optimizer.step()
+    assert len(ends) == 4 - dies
+    for number, weights in ends:
+        torch.testing.assert_close(weights, model[number].state_dict(), rtol=0, atol=5e-7)
 
 
 @pytest.mark.parametrize("name", ["weight", "bias"], ids=["trained", "frozen"])

@@ -197,7 +197,7 @@ def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together
 
     found = together(train, peers)
     assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} <= {2, 3, 4}
-    assert any(drop.reason == "bad_input" for receipt in swarm.receipts() for drop in receipt.dropped)
+    assert any(repair.fault == "refusal" for receipt in swarm.receipts() for repair in receipt.repairs)
     assert_same(found, one_process(swarm.receipts(), works, last))
 
 
@@ -217,7 +217,7 @@ def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together, wor
         return train_until(stage := stage_of(peer, batch=spoiling_batch), 8, works)
 
     found = together(train, peers)
-    assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} == {4}
+    assert mishap.locked() and not any(receipt.aborted for receipt in swarm.receipts())
     assert_same(found, one_process(swarm.receipts(), works, 8))
 
 

@@ -27,6 +27,7 @@ class Scaled(nn.Linear):
 def passes_of(module, job, count=4):
     """Sends microbatches forward, and then back. The module is linear, so their outputs' sum says what was computed."""
     passes, sent = Passes(job, module, work := Work(1, 1)), []
+    job.tried.add(1)  # as after its first microbatch
     tasks = [{"microbatch": number, "stage": 1, "stages": 3} for number in range(count)]
     for task in tasks:
         output = do(passes, "forward", task, save({"": torch.ones(2, 4)}))
@@ -122,3 +123,53 @@ def test_a_gpu_keeps_the_graphs_that_it_has_room_for(monkeypatch, free_bytes, ag
     monkeypatch.setattr(memory, "is_short", lambda _, needed: free_bytes - 1000 * len(calls) < needed)
     passes_of(Scaled(lambda _: calls.append(1) or 1), Job(None, None, None, None, None))
     assert len(calls) == 4 + again
+
+
+def flags_of(passes, event, data, **fields):
+    task = {"microbatch": 0, "stage": 1, "stages": 3} | fields
+    do(passes, event, task, save(data))
+    return passes.flags(event, task).keys() - {"weightless"}
+
+
+def with_a_rarely_used_generator():
+    (module := Scaled(lambda _: 0)).noise = np.random.default_rng()
+    return module
+
+
+@pytest.mark.parametrize(
+    ("build", "is_repeatable"),
+    [
+        (lambda: nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Dropout(0)), True),
+        (lambda: nn.Sequential(nn.Linear(4, 4), nn.Dropout(1e-9)), False),
+        (lambda: Scaled(lambda _: 0 * random.random()), False),
+        (lambda: Scaled(lambda _: 0 * np.random.rand()), False),
+        (lambda: Scaled(lambda _, own=random.Random(0).random: own()), False),  # noqa: B008
+        (with_a_rarely_used_generator, False),
+    ],
+)
+@pytest.mark.parametrize("most_graphs", [1, 8])
+def test_a_pass_is_repeatable_only_if_it_has_drawn_nothing(build, is_repeatable, most_graphs):
+    passes = Passes(Job(None, None, None, None, most_graphs), build(), Work(1, 1))
+    for number in range(3):
+        flags = flags_of(passes, "forward", {"": torch.eye(4)}, microbatch=number)
+        assert flags == ({"repeatable"} if is_repeatable else set())
+
+
+def test_a_pass_for_a_neighbours_sake_leaves_no_mark():
+    module = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))
+    passes = Passes(Job(None, None, None, None, 8), module, work := Work(1, 1))
+    before = {name: tensor.clone() for name, tensor in module.state_dict().items()}
+    assert flags_of(passes, "forward", {"": torch.eye(4)}, repeat=True) == {"repeatable"}
+    assert not flags_of(passes, "backward", {"": torch.eye(4), "/loss": torch.ones(2)}, repeat=True)
+    torch.testing.assert_close(module.state_dict(), before, rtol=0, atol=0)
+    assert (passes.weight, passes.sums(), work.microbatches) == (0, {}, [])
+
+
+@pytest.mark.parametrize(("repeat", "flag"), [(False, "refused"), (True, "lost")])
+def test_a_nan_stays_with_the_trainer_that_made_it(repeat, flag):
+    factors = iter([torch.nan, 0])
+    passes = Passes(Job(None, None, None, None, 8, tried={1}), module := Scaled(lambda _: next(factors)), Work(1, 1))
+    assert flags_of(passes, "forward", {"": torch.eye(4)}, repeat=repeat) == {"lost"}
+    module.register_full_backward_hook(lambda _, given, __: (given[0] * torch.nan,))
+    assert flags_of(passes, "forward", {"": torch.eye(4)}, repeat=repeat) == {"repeatable"}
+    assert flags_of(passes, "backward", {"": torch.eye(4), "/loss": torch.ones(2)}, repeat=repeat) == {flag}

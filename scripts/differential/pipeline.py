@@ -46,7 +46,7 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
         for life in lives:
             for note in (note for note in life.find("pass", step=step) if note["number"] in sound):
                 passes[note["stage"]].append(_redo(draw, states[note["stage"]], life, note, batches[note["number"]]))
-        counted = [_counted(receipt, passes[receipt["stage"]]) for receipt in own]
+        counted = [_counted(receipt, passes[receipt["stage"]], lives) for receipt in own]
         numbers = [sorted(one.note["number"] for one in stage) for stage in counted]
         wanted = sorted(set(numbers[0])) if draw.fault else sound
         require(numbers == [wanted] * draw.stages, f"the samples of step {step} are {numbers}, not {wanted}")
@@ -87,25 +87,21 @@ def _redo(draw: Draw, state: State, life: Life, note: Json, batch: dict[str, Ten
     return Pass(life, note, tokens, output["hidden"].detach(), gradient, given.grad)
 
 
-def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
-    """A member may also have repeated microbatches for another stage. One that lived to tell has said which count."""
-    counted, sound = list[Pass](), {one.note["number"] for one in passes}
-    for member in filter(lambda member: member["weight"], receipt["listed"]):
-        own: dict[int, Pass] = {}
-        lives = [one.life for one in passes if one.life.name == member["name"]]
-        for place, one in enumerate(passes):  # the sum of an earlier life has died with it
-            if one.life in lives[-1:] and "gradient" in one.note:
-                works = one.life.find("work", stage=receipt["stage"], step=receipt["step"])
-                number, is_added = one.note["number"], one.note["is_added"]  # a repeat begins a sum of its own
-                told = [number for work in works for number in work["numbers"] if number in sound]
-                added = {p.note["number"] for p in passes[place:] if p.life is one.life and p.note.get("is_added")}
-                is_first = told[:1] == [number] and added >= {*told[1:]}  # or it is that one's repeat
-                if (number in told and (is_added or is_first)) if works else is_added or not own:
-                    own.pop(number, None)  # a step that was begun anew has another order
-                    own[number] = one
-        weight, tokens = member["weight"], sum(one.tokens for one in own.values())
-        require(tokens == weight, f"{member['name']} weighs {weight} in step {receipt['step']}, its samples {tokens}")
-        counted += own.values()
+def _counted(receipt: Json, passes: list[Pass], lives: list[Life]) -> list[Pass]:
+    """A member may have computed much that is not in the contributions which the receipt names."""
+    counted, step = list[Pass](), receipt["step"]
+    for member in receipt["listed"]:
+        own, sums = [life for life in lives if life.name == member["name"]], dict[int, str]()
+        for life in own:  # a peer that restarts begins its serials anew
+            sums |= {note["serial"]: note["sum"] for note in life.find("contribution", step=step)}
+        named = [sums.get(contribution["serial"], "") for contribution in member["contributions"]]
+        added = [one for one in passes if one.note.get("sum") in named]
+        weight, tokens = member["weight"], sum(one.tokens for one in added)
+        require(tokens == weight, f"{member['name']} weighs {weight} in step {step}, its samples {tokens}")
+        numbers, sound = {one.note["number"] for one in added}, {one.note["number"] for one in passes}
+        for work in (work for life in own for work in life.find("work", step=step) if work["numbers"]):
+            require({*work["numbers"]} & sound == numbers, f"{member['name']} tells of other samples in step {step}")
+        counted += added
     return counted
 
 
@@ -114,7 +110,9 @@ def _check_neighbours(draw: Draw, note: Json, passes: list[list[Pass]]) -> None:
         if 0 <= stage < draw.stages:
             others = [one for one in passes[stage] if one.note["number"] == note["number"]]
             sent = [x.float() for one in others if (x := one.output if name == "input" else one.answer) is not None]
-            least = min((float((torch.tensor(note[name]) - x).norm() / x.norm()) for x in sent), default=1)
+            least = min(
+                (float(((torch.tensor(note[name]) - x).norm() / x.norm()).nan_to_num(1)) for x in sent), default=1
+            )
             where = f"stage {note['stage']} in step {note['step']}"
             require(least <= NOISE[draw.codec], f"the {name} of {where} is {least:.1e} from one process's")
 

@@ -1,10 +1,12 @@
 """A volunteer's script for each way in, as the guides have it. Each notes what its model is given, a line at a time."""
 
 import contextlib
+import functools
 import itertools
 import json
 import os
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -13,18 +15,23 @@ import lightning
 import torch
 import transformers
 from torch import Tensor, nn
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils import data
 
 import swarmweave.lightning
 import swarmweave.torch
 import swarmweave.transformers
+from swarmweave.torch.passes import Passes
 from swarmweave.torch.wrapper import Wrapper
 
 from . import task
 from .draws import Draw
+from .reference import Json
+from .traps import Trap
 
 # Files in the swarm's folder, so that no run is over before its fault has struck, and few before that is over.
 UNSTRUCK, SLOW = "unstruck", "slow"
+LAST = "last"  # it has the last step, in place of the draw's
 
 
 class Samples(data.Dataset[dict[str, Tensor]]):
@@ -72,6 +79,10 @@ class Script:
         while step > self.draw.fault_step + 2 and (self.notes.parent / UNSTRUCK).exists():
             time.sleep(0.02)
         time.sleep(0.08 if (self.notes.parent / SLOW).exists() else 0.003)
+
+    def last_step(self) -> int:
+        last = self.notes.parent / LAST
+        return int(last.read_text()) if last.exists() else self.draw.steps
 
     def summed_loss(self, batch: dict[str, Tensor]) -> Tensor:
         self._batches.append(batch["index"].tolist())
@@ -213,17 +224,50 @@ def with_a_stage(script: Script) -> None:
             seen["input"] = inputs[0]["hidden"].tolist()
             script.note("pass", **seen)
             if output["hidden"].requires_grad:
-                weight = next(layer.parameters())
-                output["hidden"].register_hook(
-                    lambda back: script.note("pass", **seen, gradient=back.tolist(), is_added=weight.grad is not None)
-                )
+                output["hidden"].register_hook(functools.partial(note_way_back, seen))
+            if draw.noise:
+                torch.rand(())
             if number == 0:
                 script.dawdle(step)
+            trap.reach("forward", step, output["hidden"])
 
         model = task.new_model(draw, script.seed)
         model[stage].register_forward_hook(note_pass)
         stages[model[stage]] = stage
         return swarmweave.torch.Part(model[stage], *script.optimizers(model[stage]), model=model)
+
+    def note_way_back(seen: dict[str, Any], gradient: Tensor) -> Tensor:
+        """A task may go back again, to check its gradient."""
+        script.note("pass", **seen, gradient=gradient.tolist(), **counting)
+        if counting.pop("sum", None):
+            trap.reach("backward", seen["step"], gradient := gradient.clone())
+        return gradient
+
+    def do(passes: Passes, event: str, fields: Json, given: Any, plainly: Callable[..., Any] = Passes.do) -> Any:
+        if (last := sums.get(passes.work.step)) is None or last[0] is not passes:
+            sums[passes.work.step] = passes, uuid.uuid4().hex
+        counting.clear()
+        counting.update({} if fields.get("repeat") else {"sum": sums[passes.work.step][1]})
+        return plainly(passes, event, fields, given)
+
+    def call(op: str, plainly: Callable[..., Json] = script.peer.client.call, **request: Any) -> Json:
+        step = request.get("step", 0)
+        if op == "contribute":
+            passes, name = sums[step]
+            sums[step] = passes, uuid.uuid4().hex
+            script.note("contribution", step=step, serial=request["serial"], sum=name)
+            trap.reach("contribution", step, request.get("input"))
+        if op == "result":
+            trap.reach("decided", step, next(stage.part.module.parameters()))
+        reply = plainly(op, **request)
+        if op == "contribute":
+            trap.reach("upload", step, next(stage.part.module.parameters()))
+        updating[:] = [step] if op == "result" else updating
+        return reply
+
+    def note_update(optimizer: torch.optim.Optimizer, *_: object) -> None:
+        if updating:
+            trap.reach("update", updating.pop(), optimizer.param_groups[0]["params"][0])
 
     def batch(step: int, number: int) -> tuple[dict[str, Tensor], Tensor]:
         inputs = task.microbatch(draw, step, number)
@@ -232,11 +276,18 @@ def with_a_stage(script: Script) -> None:
     def loss(output: dict[str, Tensor], labels: Tensor) -> tuple[Tensor, float]:
         return task.summed_loss(output, labels) / task.tokens(labels), task.tokens(labels)
 
-    draw, stages = script.draw, dict[nn.Module, int]()
+    draw, stages, trap = script.draw, dict[nn.Module, int](), Trap(script.peer.dir)
+    sums: dict[int, tuple[Passes, str]] = {}  # by step: the one that is open, and a name for it
+    counting: Json = {}  # names the sum to which the present task adds
+    updating: list[int] = []
+    setattr(Passes, "do", do)  # noqa: B010 (no script is told which passes count)
+    vars(script.peer.client)["call"] = call
+    register_optimizer_step_post_hook(note_update)
     options = {name: value for name, value in script.options.items() if value}
     options |= {"codec": draw.codec, "overlap": draw.overlap, "most_graphs": draw.most_graphs}
     stage = swarmweave.torch.Stage(script.peer, build, batch, loss, max_grad_norm=draw.clip, **options)
-    while stage.steps < draw.steps:
+    while stage.steps < script.last_step():
+        trap.reach("between", stage.next_step, next(stage.part.module.parameters()))
         with task.autocast(draw):
             work = stage.step()
         if work.receipt:

@@ -39,10 +39,7 @@ class Volunteers:
         if draw.fault:
             slow.touch()
             self._unstruck.touch()
-        for number in range(together):
-            self._join(number)
-        for number in range(together):
-            self._start(number, together)
+        self._begin(together)
         if draw.fault and not draw.declined():
             self._await(lambda: self.peers[0].status().step >= draw.fault_step, "the fault's step")
             if draw.fault in ("outage", "factor", "rewind"):
@@ -59,6 +56,12 @@ class Volunteers:
     def close(self) -> None:
         for number in list(self.peers):
             self._kill(number, peer_too=True)
+
+    def _begin(self, together: int) -> None:
+        for number in range(together):
+            self._join(number)
+        for number in range(together):
+            self._start(number, together)
 
     def _strike_the_run(self) -> None:
         if self.draw.fault == "outage":

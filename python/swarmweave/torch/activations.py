@@ -24,7 +24,6 @@ CODECS = (None, "bfloat16", "int8", "compact")
 
 ALONE = ""  # the name of a tensor that is in no dict
 LOSS = "/loss"  # it goes back with the gradients, uncoded
-LOST = "/lost"  # it goes both ways in place of a microbatch that some stage could not use
 CONSTANT = "/constant"  # after a name, on an empty tensor: the one of that name wants no gradient
 SPARE_BYTES = 256  # for the loss
 LEAST_WIDTH = 16  # a narrower row's step would cost much of what the coding saves

@@ -95,9 +95,15 @@ class Basis:
             return fingerprint(weights) == self._fingerprint
 
     def hand_over(self) -> None:
-        """Gives the part the copies' gradients, and lets go of the copies."""
+        """Gives the part the copies' gradients."""
         for weight, other in self._copies.items():
             weight.grad = other.grad
+
+    def take_back(self) -> None:
+        for weight in self._copies:
+            weight.grad = None
+
+    def release(self) -> None:
         self._copies, self._stand_ins, self.trained, self._slots, self._aside = {}, {}, [], [], []
 
 

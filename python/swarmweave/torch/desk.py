@@ -24,9 +24,10 @@ from .activations import Parcel, Tensors
 from .basis import Basis
 from .checkpoint import raw_bytes
 from .part import Part
-from .passes import Passes, receive
+from .passes import FAILURES, REFUSED, Passes, receive
 
 SEND_BUFFER_BYTES = 1 << 20
+ALIVE_EVERY_S = 1.0
 
 _desks: weakref.WeakSet["Desk"] = weakref.WeakSet()
 
@@ -47,11 +48,13 @@ class _Task:
 
 
 class Sitting:
-    """One `pipeline` request: a step's tasks."""
+    """One `pipeline` request: a step's tasks, until that is decided or its sum is void."""
 
     def __init__(self, premise: object, basis: Basis, passes: Passes, way: lane.Lane) -> None:
         self.premise, self.basis, self.passes, self._lane = premise, basis, passes, way
-        self.has_worked = self.has_changed = False  # the weights have, amid the microbatches
+        self.has_changed = self._is_unchecked = False  # the weights have, amid the microbatches
+        self.is_spoilt = False  # its sum is
+        self.due: int | None = None  # the serial of the contribution that the peer waits for
         self.waiting: collections.deque[_Task] = collections.deque()
         self._computed: queue.SimpleQueue[_Task | None] = queue.SimpleQueue()
         self._failure: Exception | None = None
@@ -63,8 +66,9 @@ class Sitting:
         with contextlib.suppress(OSError):
             self._line.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
         self._sending = in_background(self._send_all)
-        self.call = in_background(lambda: client.converse(self._line, request | {"repeats": True}, self._receive))
+        self.call = in_background(lambda: client.converse(self._line, request | {"contributes": True}, self._receive))
         self.call.add_done_callback(functools.partial(_ring, self._bell, self._computed))
+        in_background(self._beat)
 
     def close(self) -> None:
         self._line.hang_up()
@@ -72,23 +76,45 @@ class Sitting:
             self._sending.result()  # it ends after the call
         self.waiting.clear()
 
+    def begin_anew(self) -> None:
+        self.basis.take_back()
+        self.passes.begin_anew()
+
+    def release(self) -> None:
+        self.passes.release()
+        self.basis.release()
+
     def was_refused(self) -> bool:
         return self.call.done() and isinstance(self.call.exception(), Stale | Unavailable)
 
-    def conclude(self) -> None:
-        """Raises what has ended the request, if that was no tally."""
-        if self.has_worked and not self.has_changed:
+    def is_intact(self) -> bool:
+        """Reads the weights, if they have been computed with since."""
+        if self._is_unchecked and not self.has_changed:
             with self.basis.in_place():
                 weights = self.basis.weights()
-            self.has_changed = not self.basis.is_intact(weights)
-        if self.has_changed:  # which may have made a backward pass fail
+            self.has_changed, self._is_unchecked = not self.basis.is_intact(weights), False
+        return not self.has_changed
+
+    def conclude(self) -> None:
+        """Raises what has ended the request, if that was not the step's end."""
+        if not self.is_intact():  # which may have made a backward pass fail
             return
         if self._failure:
             raise self._failure
         self.call.result()
 
+    def _beat(self) -> None:
+        """Lets the peer tell a long pass from a frozen process."""
+        while not self.call.done():
+            if self._line.has_asked.wait(TICK_S):
+                self._line.send({"alive": True})
+                futures.wait([self.call], ALIVE_EVERY_S)
+
     def _receive(self, reply: Json) -> None:
-        if fields := reply.get("task"):
+        if reply["event"] == "contribute":
+            self.due = reply["serial"]
+            self._bell.set()
+        elif fields := reply.get("task"):
             self.passes.expect(reply["event"], fields)
             began, data = time.monotonic(), self._lane.room(fields["bytes"])
             self._line.read_into(raw_bytes(data))
@@ -107,7 +133,7 @@ class Sitting:
     def compute(self) -> None:
         """Does the next task. An error waits until its step is the script's, which may never be."""
         self.look_ahead()
-        task, began, self.has_worked = self.waiting.popleft(), time.monotonic(), True
+        task, began, self._is_unchecked = self.waiting.popleft(), time.monotonic(), True
         try:
             with (
                 self._lane.computing(task.given if isinstance(task.given, dict) else {}) as task.ticket,
@@ -143,17 +169,20 @@ class Sitting:
             task.took_s = self.passes.own_share(task.event, task.fields, max(task.took_s, self._lane.wait(task.ticket)))
         used = {tuple(map(id, task.weights)): task.weights for task in tasks if task.parcel.header}
         with self._lane.beside():
+            flags = [self.passes.flags(task.event, task.fields) for task in tasks]
             files = [task.parcel.copy_out() for task in tasks]
             self.has_changed = self.has_changed or not all(map(self.basis.is_intact, used.values()))
-        for task, file in zip(tasks, files, strict=True):
-            self._answer(task, file)
+        if self.has_changed:
+            self._line.hang_up()  # which gives the sum up
+            return False
+        for task, own, file in zip(tasks, flags, files, strict=True):
+            self._answer(task, own, file)
         return True
 
-    def _answer(self, task: _Task, file: list[memoryview]) -> None:
-        head = {"coded": task.parcel.coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
-        if self.has_changed:
-            head["coded"], file = [], self.passes.lose(task.event, task.fields).copy_out()
-        head |= {flag: True for flag in ("lost", "weightless") if task.fields.get(flag)}
+    def _answer(self, task: _Task, flags: Json, file: list[memoryview]) -> None:
+        self.is_spoilt |= REFUSED in flags
+        coded, file = ([], []) if flags.keys() & FAILURES else (task.parcel.coded, file)
+        head = flags | {"coded": coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
         head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
         self._line.send(head | {"bytes": sum(piece.nbytes for piece in file)}, *file)
 
@@ -199,15 +228,16 @@ class Desk:
         for sitting in self.sittings.values():
             sitting.basis.serve(part)
 
-    def finish(self, sitting: Sitting) -> None:
-        """Does tasks until that sitting has no more."""
-        try:
-            self._work_until(sitting.call)
-        finally:
-            self.sittings.pop(sitting.passes.work.step).close()
+    def serve(self, sitting: Sitting) -> int | None:
+        """Does tasks until that sitting has a contribution due, whose serial it gives, or has ended."""
+        self._work_until(lambda: sitting.call.done() or sitting.due is not None)
         for later in self.sittings.values():
             later.look_ahead()
-        sitting.conclude()
+        serial, sitting.due = sitting.due, None
+        return None if sitting.call.done() else serial
+
+    def finish(self, sitting: Sitting) -> None:
+        self.sittings.pop(sitting.passes.work.step, sitting).close()
 
     def meanwhile(self, call: Callable[[], Json]) -> Json:
         """Does tasks while a request waits for its reply."""
@@ -215,12 +245,12 @@ class Desk:
             return call()
         reply = in_background(call)
         reply.add_done_callback(lambda _: self._bell.set())
-        self._work_until(reply)
+        self._work_until(reply.done)
         return reply.result()
 
-    def _work_until(self, reply: futures.Future[Json]) -> None:
+    def _work_until(self, is_done: Callable[[], bool]) -> None:
         self._bell.clear()
-        while not reply.done():
+        while not is_done():
             if due := [step for step, sitting in self.sittings.items() if sitting.waiting and not sitting.call.done()]:
                 self.sittings[min(due)].compute()
             else:

@@ -32,6 +32,17 @@ def _states() -> list[bytes]:
     return [pickle.dumps(generator.get()) for generator in _GLOBAL]
 
 
+def places(device: torch.device) -> list[object]:
+    """Where the generators are from which a pass on that device may draw."""
+    own = [] if device.type == "cpu" else [torch.get_device_module(device).get_rng_state(device).numpy().tobytes()]
+    return [*_states(), *own]
+
+
+def has_own(module: torch.nn.Module) -> bool:
+    kinds = torch.Generator | random.Random | np.random.Generator | np.random.RandomState
+    return any(isinstance(value, kinds) for owner in module.modules() for value in vars(owner).values())
+
+
 def branch(number: int) -> None:
     """Gives the global generators numbers that follow from their own, and are others for each `number`."""
     for generator, state in zip(_GLOBAL, _states(), strict=True):

@@ -16,8 +16,8 @@ from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, arithmetic, memory, norms, sizes, sketch, slopes
-from .activations import CONSTANT, LOSS, LOST, Activation, Codec, Parcel, Tensors
+from . import activations, arithmetic, generators, memory, norms, sizes, sketch, slopes
+from .activations import CONSTANT, LOSS, Activation, Codec, Parcel, Tensors
 from .part import ends_of
 
 log = logging.getLogger("swarmweave")
@@ -28,6 +28,9 @@ FINE, COARSE = 1e-3, 2e-2
 LARGEST = torch.finfo(torch.float32).max
 # So many graphs are kept unless a GPU has no room for them.
 FEW_GRAPHS = 8
+
+# How an answer says that its task was not done: see docs/local-api.md.
+FAILURES = LOST, BAD_INPUT, REFUSED = "lost", "bad_input", "refused"
 
 Buffers = list[tuple[torch.nn.Module, str, torch.Tensor]]
 
@@ -44,6 +47,7 @@ class Work:
     """What one peer did in one step. `receipt` is None if the work did not count.
 
     Only the last stage has `losses`, of the `microbatches` that it trained on, and those of the `held_out` ones.
+    Those that it computed and the step then took from another peer are not listed.
     With overlap, its weights were `guessed_from` these microbatches of the step before.
     A ring's first stage has trained the model's start on its `microbatches`, and the model's end on its `ends`.
     """
@@ -80,6 +84,7 @@ class Job:
         default_factory=lambda: collections.defaultdict(slopes.Inspector)
     )
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
+    tried: set[int] = field(default_factory=set)  # stages that have computed one pass twice, to show that
     constants: dict[int, set[str]] = field(default_factory=dict)  # by stage: the outputs outside its last graph
 
 
@@ -99,16 +104,19 @@ class _Pass:
 
 
 class _Unfit(Exception):
-    """What a neighbour sent cannot be used. Without a cause, that is known already."""
+    """A task cannot be done. Without a cause, that has been logged."""
+
+    def __init__(self, flag: str = LOST) -> None:
+        self.flag = flag
 
 
 @contextlib.contextmanager
-def _trusting_nothing() -> Iterator[None]:
-    """Surrounds what is done with a neighbour's bytes. Nothing within may add to a gradient."""
+def _trusting_nothing(flag: str = LOST) -> Iterator[None]:
+    """Surrounds what is done with a neighbour's bytes. Unless the task is then refused, nothing may add to a sum."""
     try:
         yield
     except Exception as error:
-        raise _Unfit from error
+        raise _Unfit(flag) from error
 
 
 class Passes:
@@ -134,7 +142,8 @@ class Passes:
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
         self._forward_s, self._checking_s, self._graph_bytes = 0.0, 0.0, 0
-        self.weight = 0.0
+        self.weight = 0.0  # of the sums
+        self._is_repeatable = False  # the last forward pass
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
 
@@ -150,12 +159,9 @@ class Passes:
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1
         held_out = self._job.held_out and self._job.held_out(self.work.step, microbatch)
-        is_added = False
         try:
             if isinstance(given, Exception):
-                raise _Unfit from given
-            if LOST in given:
-                raise _Unfit
+                raise _Unfit(BAD_INPUT) from given
             with (
                 evaluating(self._module) if held_out else torch.enable_grad(),
                 norms.lent(self._estimates if held_out else ()),
@@ -163,30 +169,35 @@ class Passes:
             ):
                 if event == "forward":
                     answer = self._forward(microbatch, given, _has_loss(task))
-                    task["is_put_off"] = self._is_put_off(microbatch)
+                    task["is_put_off"], task["repeatable"] = self._is_put_off(microbatch), self._is_repeatable
                 elif event == "backward":
                     task["is_put_off"] = self._is_put_off(microbatch)
                     answer = self._backward(microbatch, given, last)
                 else:
                     answer = self._end(microbatch, given)
-            is_added = event != "forward"
-            with _trusting_nothing() if given else contextlib.nullcontext():
+            with _trusting_nothing(_failing(event, task)) if given else contextlib.nullcontext():
                 output = self._pack(event, answer, task.get("most_bytes", math.inf))
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
-            output = self.lose(event, task)
-            task["lost"] = not is_added  # the sum has it, though the answer could not be packed
-            return output
+            task[unfit.flag] = True
+            return Parcel()
+        task["totals"] = [x.detach().sum(dtype=torch.float32) for x in _floats(answer).values()]
         task["weightless"] = self.weight == 0
         task["checking_s"], self._checking_s = self._checking_s, 0.0
         self.fitted |= bool(given)
         return output
 
-    def lose(self, event: str, task: Json) -> Parcel:
-        """The answer that has the other stages leave a task's microbatch out."""
-        task["lost"] = True
-        ends_here = _has_loss(task) if event == "forward" else event == "backward" and self.work.stage == 0
-        return Parcel() if ends_here else activations.pack({LOST: torch.empty(0, dtype=torch.uint8, device="cpu")})
+    def flags(self, event: str, task: Json) -> Json:
+        """What an answer says of its task. Any thread may ask, once the device has done that.
+
+        A NaN stays with the trainer that made it. Passed on, it would have the next stage blame this one for its data.
+        """
+        if not all(total < math.inf for total in task.pop("totals", ())):
+            log.warning("microbatch %d of step %d has values that are not finite", task["microbatch"], self.work.step)
+            task[_failing(event, task)] = True
+        if failed := {flag: True for flag in FAILURES if task.get(flag)}:
+            return failed
+        return {flag: True for flag in ("repeatable", "weightless") if task.get(flag)}
 
     def own_share(self, event: str, task: Json, took_s: float) -> float:
         """What a task would have taken with no pass put off or checked. The peer judges its trainer's pace by that."""
@@ -206,15 +217,24 @@ class Passes:
         for parameter in self._weights:
             if (total := self._sums.pop(parameter, parameter.grad)) is not None:
                 parameter.grad = total.div_(self.weight or 1).to(parameter.dtype)
-        self._weights, self._coarse, self._kept = [], [], {}  # with overlap they are copies, whose memory is needed
+
+    def begin_anew(self) -> None:
+        """Follows a contribution."""
+        self.weight = 0.0
+        for weight in self._weights:
+            weight.grad = None
+
+    def release(self) -> None:
+        """With overlap the weights are copies, whose memory the update needs."""
+        self._weights, self._coarse, self._kept, self._sums = [], [], {}, {}
 
     @contextlib.contextmanager
     def _uncounted(self) -> Iterator[None]:
-        """Surrounds a pass of a microbatch that this stage has counted, and only another has lost."""
+        """Surrounds a pass that is only for a neighbour's sake."""
         counted = self.work, self._sums, self.weight
         self.work, self._sums = Work(self.work.stage, self.work.step), {}
         try:
-            with gradients_aside(self._weights):
+            with gradients_aside(self._weights), _in_place(_copy_statistics(self._module)):
                 yield
         finally:
             self.work, self._sums, self.weight = counted
@@ -237,23 +257,45 @@ class Passes:
         return parcel
 
     def _give_up(self, microbatch: int, event: str, why: BaseException | None) -> None:
-        """Loses one microbatch, as if the neighbour had died with it."""
         if event != "loss":
             self._kept.pop(microbatch, None)
         if why and not self.failure:
             self.failure = why
-            log.warning("microbatch %d is lost, as what a neighbour sent cannot be used: %.300r", microbatch, why)
+            log.warning("microbatch %d is given back, as what a neighbour sent cannot be used: %.300r", microbatch, why)
 
     def _forward(self, microbatch: int, inputs: Tensors, has_loss: bool) -> Tensors:
-        first = self.work.stage == 0
+        first, self._is_repeatable = self.work.stage == 0, self.work.stage not in self._job.unrepeatable
         if first:
-            batch = activations.named(self._job.batch(self.work.step, microbatch)[0])
+            with self._noting_draws():
+                batch = activations.named(self._job.batch(self.work.step, microbatch)[0])
             inputs = {name: tensor.to(self.device, copy=True) for name, tensor in batch.items()}
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
             kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs), labels=labels)
             kept.to_check = self._copy_if_due(kept.inputs, is_end=False)
-            return self._compute(kept)
+            is_untried = not has_loss and torch.is_grad_enabled() and self.work.stage not in self._job.tried
+            again = _Pass(_copied(kept.inputs), statistics=_copy_statistics(self._module)) if is_untried else None
+            answer = self._compute(kept)
+            if again and self._is_repeatable:
+                self._try_again(again, answer)
+            self._is_repeatable &= self.work.stage in self._job.tried
+            return answer
+
+    @contextlib.contextmanager
+    def _noting_draws(self) -> Iterator[None]:
+        before = generators.places(self.device)
+        yield
+        self._is_repeatable &= generators.places(self.device) == before
+
+    def _try_again(self, again: _Pass, outputs: Tensors) -> None:
+        """No generator that is known here has moved, but a module may have its own."""
+        sent = _sketches(outputs)
+        with _in_place(again.statistics), contextlib.nullcontext() if self._has_room() else _without_gradients():
+            is_same = _are_as_sent(self._run(again), sent, self.device)
+        self._job.tried.add(self.work.stage)
+        if not is_same or generators.has_own(self._module):
+            self._job.unrepeatable.add(self.work.stage)
+            self._is_repeatable = False
 
     def _compute(self, kept: _Pass) -> Tensors:
         if kept.labels is not None:
@@ -314,7 +356,7 @@ class Passes:
         return outputs
 
     def _run(self, kept: _Pass) -> Tensors:
-        with seeded(kept.seed, self.device):
+        with seeded(kept.seed, self.device), self._noting_draws():
             return activations.named(_call(self._module, kept.inputs))
 
     def _backward(self, microbatch: int, gradients: Tensors, last: bool) -> Tensors:
@@ -353,9 +395,7 @@ class Passes:
 
     def _copy_if_due(self, inputs: Tensors, *, is_end: bool) -> Tensors | None:
         is_due = self._job.check_gradients and self._job.inspectors[self.work.stage, is_end].is_due()
-        if not (is_due and torch.is_grad_enabled()):
-            return None
-        return {name: x.detach().clone().requires_grad_(x.requires_grad) for name, x in inputs.items()}
+        return _copied(inputs) if is_due and torch.is_grad_enabled() else None
 
     def _inspect(self, kept: _Pass, gradients: Tensors, *, is_end: bool) -> None:
         """Follows a backward pass, whose answer has yet to leave. The loss is not called again: it may keep scores."""
@@ -381,7 +421,7 @@ class Passes:
     def _back(self, kept: _Pass, outputs: Tensors, gradients: Tensors, *, is_end: bool) -> Tensors:
         """Goes back from the outputs' gradients, or from a loss. Returns the inputs' gradients, and the loss."""
         inputs = kept.inputs
-        with _trusting_nothing():
+        with _trusting_nothing(BAD_INPUT if gradients else LOST):
             loss = (gradients or outputs)[LOSS].detach().cpu()
             _check(loss, gradients, outputs)
         mean, weight = loss.tolist()
@@ -416,11 +456,15 @@ def receive(data: torch.Tensor, task: Json, device: torch.device) -> Tensors | E
 
 def _screen(given: Tensors, task: Json) -> None:
     """Notes the size of what a neighbour has sent in the task, for the peer, and refuses what is wild."""
-    floats = {name: x for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()}
+    floats = _floats(given)
     size = sizes.of(floats) * _values_per_weight(floats, given.get(LOSS))
     task["input_size"] = size if size <= LARGEST else LARGEST
     if task["input_size"] > (most := task.get("most_size", math.inf)):
         raise Error(f"its values have a size of {size:.3g}, and more than {most:.3g} is wild in this run")
+
+
+def _floats(tensors: Tensors) -> Tensors:
+    return {name: x for name, x in tensors.items() if name != LOSS and x.is_floating_point() and x.numel()}
 
 
 def _values_per_weight(gradients: Tensors, loss: torch.Tensor | None) -> float:
@@ -434,6 +478,11 @@ def _has_loss(task: Json) -> bool:
     return bool(task["stage"] == task["stages"] - 1 and not task.get("ring"))
 
 
+def _failing(event: str, task: Json) -> str:
+    """The flag of a pass that has run, and whose answer cannot leave."""
+    return LOST if event == "forward" or task.get("repeat") else REFUSED
+
+
 def _check(loss: torch.Tensor, gradients: Tensors, outputs: Tensors) -> None:
     if (loss.dtype, loss.shape) != (torch.float32, (2,)) or not 0 <= loss[1].item() < math.inf:
         raise Error("its loss has no finite weight from 0 up")
@@ -445,6 +494,10 @@ def _check(loss: torch.Tensor, gradients: Tensors, outputs: Tensors) -> None:
 
 def _kind(tensor: torch.Tensor) -> tuple[bool, bool]:
     return tensor.is_floating_point(), tensor.is_complex()
+
+
+def _copied(inputs: Tensors) -> Tensors:
+    return {name: x.detach().clone().requires_grad_(x.requires_grad) for name, x in inputs.items()}
 
 
 def _numbered(output: Any) -> Tensors:

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent import futures
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -24,7 +24,6 @@ from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
 from .seal import FROZEN, TRAINED, Seal
-from .sketch import exact
 from .twice import Twice, rehearse_schedule
 
 log = logging.getLogger("swarmweave")
@@ -60,6 +59,18 @@ class Departure:
     statistics: second.OwnStatistics
 
 
+@dataclass
+class Pool:
+    """A trainer's contributions to one step of a pipeline."""
+
+    serials: list[int] = field(default_factory=list)
+    weight: float = 0
+    # The first's memory, which then takes the result. The peer reads it until the step is decided, so unless `receive`
+    # has seen that, it is never used again.
+    path: str | None = None
+    loan: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
+
+
 class Replica:
     """Follows a stage's state: the loop of docs/local-api.md. `build` makes a stage's part, with any weights."""
 
@@ -71,7 +82,7 @@ class Replica:
     def __init__(self, peer: Peer, build: Callable[[int], Part], desk: Desk | None = None) -> None:
         self._desk = desk  # a pipeline's, whose microbatches go on while a call waits
         self.peer, self._build, self._saver = peer, build, Saver(peer)
-        self._id, self._follows = (status := peer.status()).id, status.archive
+        self.id, self._follows = (status := peer.status()).id, status.archive
         self._departure: Departure | None = None
         self._is_last = False  # the script has ended, or closed its peer
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
@@ -90,7 +101,6 @@ class Replica:
         self._reloads = 0
         self._mishaps: list[int] = []  # the steps whose updates differed, until one as late has agreed
         self._may_change_in_passes = False  # so a hand-in of no microbatches does not show that the changes are over
-        self._has_passed_on = False  # other stages have what it computed for the next step
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
         self._resting_thread: int | None = None  # the script's, between its calls
         peer.before_leaving(self._end)
@@ -140,24 +150,10 @@ class Replica:
         self._give_up_if(self._seal.check_output())
         return self.state.fields() | {"sketch": self._seal.sketch} if self.state else None
 
-    def note_work(self, *, has_passed_on: bool, has_changed: bool) -> None:
-        """Follows the next step's microbatches. If the weights changed amid them, it loses its state."""
-        self._has_passed_on |= has_passed_on
-        if has_changed:
-            self._may_change_in_passes = True
-            self._give_up_if(self._seal.check_output() or TRAINED)
-
-    def _disown(self) -> None:
-        """Has the step abort in every stage, by a sketch that is like no other, however slight the change was."""
-        while self._has_passed_on:
-            try:
-                self.call("pipeline", step=self.next_step, idle=True, sketch=[exact("changed", b"?" * 8)])
-            except Unavailable as error:
-                self.tolerate(error)
-                continue
-            except MENDABLE as error:  # the step is over
-                self.tolerate(error)
-            self._has_passed_on = False
+    def note_change(self) -> None:
+        """Loses the state, as the weights have changed amid a step's microbatches. Nothing computed since has left."""
+        self._may_change_in_passes = True
+        self._give_up_if(self._seal.check_output() or TRAINED)
 
     def catch_up(self) -> None:
         """Loads states and applies missed steps until the next gradient would count.
@@ -258,16 +254,50 @@ class Replica:
 
         Catch up before the next gradient is computed.
         """
-        self._may_change_in_passes &= weight == 0
 
         def average() -> Json:
             self._saver.expose()
             return self._pack(weight, loss)()
 
-        try:
+        with self.handing_in():
             return self._conclude(average)
+
+    @contextlib.contextmanager
+    def handing_in(self) -> Iterator[None]:
+        try:
+            yield
         finally:
             self._saver.shelter()
+
+    def contribute(self, pool: Pool, serial: int, weight: float, loss: float | None, then: Callable[[], None]) -> None:
+        """Hands in the part's gradients, as a part of a pipeline's step. Verify first. `then` follows their copying."""
+        rehearse_schedule(self.part)
+        self._saver.expose()
+        loan = contextlib.ExitStack() if pool.path else pool.loan
+        hand_in = loan.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
+        then()
+        pool.serials.append(serial)
+        pool.path, pool.weight = pool.path or hand_in.get("input"), pool.weight + weight
+        try:
+            self.call("contribute", step=self.next_step, serial=serial, sketch=self._seal.sketch, **hand_in)
+        except BadInput as error:
+            self.doubts += 1
+            raise Dropped(f"this peer's gradient is left out: {error}") from error
+
+    def receive(self, pool: Pool) -> Receipt | None:
+        """Is the rest of `step` once a pipeline's is decided. The receipt need not list this peer."""
+        self._may_change_in_passes &= pool.weight == 0
+        self.part.own_weight = pool.weight
+
+        def result() -> Json:
+            rehearse_schedule(self.part)
+            self._saver.expose()
+            with pool.loan:
+                return self.call("result", step=self.next_step, sketch=self._seal.sketch, output=pool.path)
+
+        receipt = self._conclude(result)
+        self._left_out |= bool(receipt and any(drop.id == self.id for drop in receipt.dropped))
+        return receipt
 
     def begin(self, weight: float, loss: float | None) -> None:
         """Is the first half of `step`, and looks ahead to its weights. Call `finish` before any other method."""
@@ -322,7 +352,6 @@ class Replica:
 
     def _give_up_if(self, changed: str | None) -> None:
         if changed:
-            self._disown()
             self.state, self._reloads = None, self._reloads + 1
             self.doubts += changed == FROZEN
             if self._reloads >= MOST_RELOADS:
@@ -412,7 +441,7 @@ class Replica:
         receipt = Receipt.parse(reply["receipt"])
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
-        was_refused = any((drop.id, drop.reason) == (self._id, "bad_input") for drop in receipt.dropped)
+        was_refused = any((drop.id, drop.reason) == (self.id, "bad_input") for drop in receipt.dropped)
         if not self._departure:  # a step that is only computed again says nothing of the work under way
             self.doubts += receipt.rolled_back_to is not None or was_refused or SPLIT in receipt.aborted
         if not receipt.aborted:
@@ -440,7 +469,6 @@ class Replica:
             self._mishaps = [at for at in self._mishaps if at > step]
         elif len(self._mishaps) < MOST_RELOADS:
             self._mishaps.append(step)
-            self._has_passed_on = False
             log.warning("step %d's update came out differently the second time, so the state is loaded again", step)
             return False
         return True
@@ -462,8 +490,8 @@ class Replica:
     def _reach(self, state: State) -> None:
         self._reached, self._updates = state, self.part.updates
         self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
-        recipe.note_left(self.part, self._id, self._settled)
-        self._patience, self._has_passed_on = Patience(self.peer.client), False
+        recipe.note_left(self.part, self.id, self._settled)
+        self._patience = Patience(self.peer.client)
         if (departure := self._departure) and departure.state == state:
             self._departure = None
             self._come_back(departure)

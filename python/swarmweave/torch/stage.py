@@ -1,5 +1,6 @@
 """Pipeline-parallel training."""
 
+import copy
 import itertools
 import re
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from typing import Any, Never
 import torch
 
 from ..errors import BadInput, Error, WrongRecipe
-from ..messages import Json
+from ..messages import Json, Receipt
 from ..peer import Peer
 from . import recipe, setups, slopes, ties, usage
 from .activations import CODECS, Activation, Codec
@@ -17,7 +18,7 @@ from .checkpoint import parameters_of
 from .desk import Desk, Sitting
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
-from .replica import MENDABLE, Replica, State
+from .replica import MENDABLE, Pool, Replica, State
 
 # Options of the data-parallel wrappers, and why a pipeline has none of them.
 DECLINED = {
@@ -152,7 +153,8 @@ class Stage:
             for estimate in self.part.estimates:
                 estimate.withdraw()
             try:
-                return self._step()
+                with self._replica.handing_in():
+                    return self._step()
             except BaseException:
                 self._desk.close()
                 raise
@@ -176,10 +178,11 @@ class Stage:
         if state.step != before.step or not (sitting := self._sit(state)):
             replica.current()
             return Work(state.stage, before.step + 1)
-        passes, work = sitting.passes, sitting.passes.work
+        pool, work = Pool(), sitting.passes.work
+        contributed: list[Work] = []  # what had been done by each contribution
         try:
-            self._finish(sitting)
-            self._check_fit(passes, state.stage)
+            self._serve(sitting, pool, contributed)
+            self._check_fit(sitting.passes, state.stage)
             self._refused_steps = 0
         except (*MENDABLE, BadInput) as error:  # a neighbour's odd values may have made an answer too long to code
             self._refused_steps += isinstance(error, BadInput)
@@ -198,13 +201,8 @@ class Stage:
         if not replica.state:
             replica.catch_up()
             return work
-        sums, weight = slopes.sample(map(passes.sums().get, sitting.basis.trained)), passes.weight
-        passes.leave_mean()
-        sitting.basis.hand_over()
-        if self._job.check_gradients:
-            slopes.check_mean(sums, weight, slopes.sample(p.grad for p in self.part.parameters().values()))
-        work.receipt = replica.step(passes.weight, mean_loss(work.losses))
-        return work
+        receipt = replica.receive(pool)
+        return _counted(work, dict(zip(pool.serials, contributed, strict=True)), receipt, replica.id)
 
     def _sit(self, state: State) -> Sitting | None:
         """Asks for the next step's microbatches, unless they are under way, and with overlap for the step's after."""
@@ -225,11 +223,36 @@ class Stage:
             self._desk.open(shown | {"step": step}, premises[step], basis, passes)
         return self._desk.sittings[state.step + 1]
 
-    def _finish(self, sitting: Sitting) -> None:
+    def _serve(self, sitting: Sitting, pool: Pool, contributed: list[Work]) -> None:
+        """Does tasks and contributes until the step is decided. It ends at once if the state is lost."""
+        replica, passes = self._replica, sitting.passes
         try:
-            self._desk.finish(sitting)
+            try:
+                while (serial := self._desk.serve(sitting)) and sitting.is_intact():
+                    replica.verify()
+                    if not replica.state:
+                        return
+                    new_losses = passes.work.losses[len(contributed[-1].losses) if contributed else 0 :]
+                    contributed.append(copy.deepcopy(passes.work))
+                    self._leave_mean(sitting)
+                    replica.contribute(pool, serial, passes.weight, mean_loss(new_losses), sitting.begin_anew)
+            finally:
+                self._desk.finish(sitting)
+            sitting.conclude()
         finally:
-            self._replica.note_work(has_passed_on=sitting.has_worked, has_changed=sitting.has_changed)
+            sitting.release()
+            replica.doubts += sitting.is_spoilt  # the next step's guess may rest on that sum
+            if sitting.has_changed:
+                replica.note_change()
+
+    def _leave_mean(self, sitting: Sitting) -> None:
+        """Gives the part the mean gradient of the microbatches since the last contribution."""
+        passes = sitting.passes
+        sums, weight = slopes.sample(map(passes.sums().get, sitting.basis.trained)), passes.weight
+        passes.leave_mean()
+        sitting.basis.hand_over()
+        if self._job.check_gradients:
+            slopes.check_mean(sums, weight, slopes.sample(p.grad for p in self.part.parameters().values()))
 
     def _check_fit(self, passes: Passes, stage: int) -> None:
         self._full_steps = self._full_steps + 1 if _is_out_of_memory(passes.failure) else 0
@@ -245,6 +268,19 @@ class Stage:
                 raise Error(
                     f"no microbatch has passed this stage: check the cut ({passes.failure!r})"
                 ) from passes.failure
+
+
+def _counted(work: Work, contributed: dict[int, Work], receipt: Receipt | None, own_id: str) -> Work:
+    """The step may have gone on without a trainer's later contributions, or without all."""
+    if not receipt:
+        return work
+    serials = [one["serial"] for member in receipt.listed if member.id == own_id for one in member.contributions]
+    if serials := [serial for serial in serials if serial in contributed]:
+        work = contributed[max(serials)]
+    elif work.microbatches or work.ends:
+        return work
+    work.receipt = receipt
+    return work
 
 
 def _is_out_of_memory(error: BaseException | None) -> bool:
