@@ -13,11 +13,11 @@ import (
 
 // A bench is a call's trainer at the station. With overlap, two calls may have one, for successive steps.
 type bench struct {
-	sitting        *station.Sitting // while it works
-	unanswered     int
-	hasWorked      bool
-	tookS, besideS float64          // of the last few tasks
-	disowned       *station.Sitting // in which an idle trainer's sketch was shown
+	sitting             *station.Sitting // while it works
+	unanswered          int
+	hasWorked, isLogged bool
+	tookS, besideS      float64          // of the last few tasks
+	disowned            *station.Sitting // in which an idle trainer's sketch was shown
 }
 
 // An Answer is what a trainer has made of its oldest task.
@@ -96,7 +96,12 @@ func (c *Call) doTasks(time.Time) Action {
 			return nil
 		}
 	}
-	switch fault := c.sitting.Fault(); {
+	fault := c.sitting.Fault()
+	if fault != "" && !c.isLogged { // a frozen trainer is told only when it is back
+		c.isLogged = true
+		c.core.log.Warn("the trainer's microbatches do not count, as "+string(fault), "step", c.Step)
+	}
+	switch {
 	case c.unanswered > 0:
 	case fault != "":
 		return c.finish(c.void(fault))
