@@ -77,7 +77,9 @@ func TestAGoodbyeCostsNoFenceAndNoPass(t *testing.T) {
 		n := w.nodes[2]
 		n.sitter = Sitter{Contributes: contributes, Repeats: true}
 		w.untilCounted(n)
-		n.Leave(w.now)
+		if n.Leave(w.now); len(n.Report(w.now).Steps[0].Yielded) == 0 {
+			t.Error("it yields nothing by itself")
+		}
 		for w.decided == 0 {
 			if !n.HasStake() {
 				t.Fatal("it would go before the commit")
