@@ -13,7 +13,8 @@ A peer spent about 4 core-seconds on such a round, 70% of it in one goroutine un
 - **Jobs.** The member hands out a few chunks' arithmetic with copies of their inputs, and takes the outcome later. Built.
 
 There are four kinds: coding a part ahead of its sending, reducing, combining groups' means, and decoding a chunk of the result for its norm or its trainer.
-The member stays pure. Without `Delegate` it does the same arithmetic at once, as in the simulator, for plain vectors, and for coded ones of under 4M values.
+The member stays pure. Without `Delegate` it does the same arithmetic at once, as in the simulator, for plain vectors, for coded ones of under 4M values, and on links of under 100 Mbit/s.
+The last came later: with 16M values at 20 Mbit/s, jobs gained no time, and took 0.93 to 0.96 core-seconds a round in place of 0.75 to 0.82.
 
 A job's outcome counts only if the attempt, the chunk's codings and the hand-ins are still those under which it began. A received chunk counts as on its way until its job has ended, so nothing else in the member knows of jobs.
 

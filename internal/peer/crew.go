@@ -11,8 +11,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 )
 
-// A vector of fewer chunks is coded within about 20 ms, and is not worth waking other cores for.
-const leastDelegatedChunks = 256
+// Jobs take a fifth more processor time. A vector of fewer chunks is coded within about 20 ms, and a link of under 100 Mbit/s
+// keeps half a core busy at most.
+var delegation = member.Delegation{LeastChunks: 256, LeastRate: 100e6 / 8}
 
 // The cores are given back once there has been no job for this long. To borrow them stops every goroutine for a moment.
 const crewRestsAfter = 500 * time.Millisecond

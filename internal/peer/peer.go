@@ -163,7 +163,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	memory := budget.New(cmp.Or(config.MemoryBytes, budget.DefaultBytes))
 	p.makeCore(wrapped{storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)}, p})
 	p.member.HoldWithin(memory)
-	p.member.Delegate(leastDelegatedChunks)
+	p.member.Delegate(delegation)
 	p.core.Station.HoldWithin(memory)
 	p.limitDisk()
 	if config.isArchive() {

@@ -79,10 +79,11 @@ func TestNothingOutlivesItsCoding(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		codings := []allreduce.Coding{allreduce.Uniform(32), allreduce.Uniform(quantize.MaxRate), allreduce.Uniform(quantize.Rate(3)), allreduce.Uniform(quantize.Rate(2))}
-		s := newQuantizedStage(t, codings...).handIn(0, 1, 2, 3)
+		s := newQuantizedStage(t, codings...)
 		if seed%2 == 0 {
 			s.delegate(seed)
 		}
+		s.handIn(0, 1, 2, 3)
 		underWay := map[[2]int][]wire.Frame{}
 		for range random.IntN(3000) {
 			from, to := random.IntN(4), random.IntN(4)

@@ -50,24 +50,31 @@ func (j *Job) add(p piece, chunks int) { j.pieces, j.chunks = append(j.pieces, p
 
 func (j *Job) isFull() bool { return j.chunks >= jobChunks }
 
-// Delegate has a new member leave the coding of vectors with at least so many chunks to jobs. Its caller must then run those.
-func (m *Member) Delegate(leastChunks int) { m.leastDelegated = leastChunks }
+// A Delegation says which coded steps are worth jobs: those with so many chunks, on a link of so many bytes a second.
+type Delegation struct {
+	LeastChunks int
+	LeastRate   float32
+}
 
-func (s *step) delegates() bool {
-	least := s.member.host.leastDelegated
-	return least > 0 && s.isQuantized() && s.Layout.Chunks() >= least
+// Delegate holds from the member's next step on. Its caller must then run the jobs.
+func (m *Member) Delegate(d Delegation) { m.delegation = &d }
+
+// delegatesIn takes a link that is not known yet to be fast.
+func (m *Member) delegatesIn(s *allreduce.Schedule) bool {
+	d, link := m.host.delegation, m.host.pace.GetEstimate()
+	return d != nil && s.Layout.Bits != 0 && s.Layout.Chunks() >= d.LeastChunks && (link == nil || max(link.Up, link.Down) >= d.LeastRate)
 }
 
 // HasJob reports whether Take may have something.
 func (m *Member) HasJob() bool {
 	s := m.open()
-	hasOwn := s != nil && s.delegates() && (len(s.arrivals)+len(s.reduced)+len(s.tasks) > 0 || s.mayCodeMore)
+	hasOwn := s != nil && s.delegates && (len(s.arrivals)+len(s.reduced)+len(s.tasks) > 0 || s.mayCodeMore)
 	return hasOwn || slices.ContainsFunc(m.guests, (*guest).HasJob)
 }
 
 // Take fills a job that is empty, and reports whether there was anything to do. Run it, and then End it.
 func (m *Member) Take(j *Job) bool {
-	if s := m.open(); s != nil && s.delegates() {
+	if s := m.open(); s != nil && s.delegates {
 		s.takeArrivals(j)
 		s.takeOwnParts(j)
 		for len(s.reduced)+len(s.tasks) > 0 && !j.isFull() {

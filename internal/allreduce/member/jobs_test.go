@@ -19,6 +19,7 @@ import (
 type crew struct {
 	random  *rand.Rand
 	running []runningJob
+	jobs    int
 }
 
 type runningJob struct {
@@ -26,11 +27,14 @@ type runningJob struct {
 	done *sync.WaitGroup
 }
 
+// delegate begins the step anew, with members that have jobs.
 func (s *garbledStage) delegate(seed uint64) *garbledStage {
 	s.crew = &crew{random: rand.New(rand.NewPCG(seed, 3))}
-	for _, m := range s.members {
-		m.Delegate(1)
+	for i, m := range s.members {
+		s.members[i] = member.New(m.ID(), fuzzedChunkValues, smallStorage{})
+		s.members[i].Delegate(member.Delegation{})
 	}
+	s.followAll()
 	return s
 }
 
@@ -42,7 +46,7 @@ func (s *garbledStage) work(m *member.Member) {
 	}
 	if job := (runningJob{new(member.Job), new(sync.WaitGroup)}); m.HasJob() && m.Take(job.Job) {
 		job.done.Go(job.Run)
-		s.crew.running = append(s.crew.running, job)
+		s.crew.running, s.crew.jobs = append(s.crew.running, job), s.crew.jobs+1
 	}
 	if i := s.crew.random.IntN(8); i < len(s.crew.running) {
 		job := s.crew.running[i]
@@ -65,6 +69,9 @@ func TestJobsChangeNothingThatAMemberReportsOrDecodes(t *testing.T) {
 			}
 			s.followAll()
 			s.handIn(0, 1, 2, 3).settleWithReminders()
+			if delegates && s.crew.jobs == 0 {
+				t.Fatal("there was no job")
+			}
 			for _, m := range s.members {
 				p, plain := s.progressOf(m), []byte(nil)
 				receipt := &pb.Receipt{Step: s.schedule.Step, ResultBits: s.schedule.ResultBits, Digest: p.Digest}

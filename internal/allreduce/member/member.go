@@ -50,7 +50,7 @@ type Member struct {
 	stirred   bool
 	reading   bool
 
-	leastDelegated int // see Delegate
+	delegation *Delegation // or nil
 }
 
 // New returns a member that has heard nothing yet.
@@ -162,7 +162,7 @@ func (m *Member) Work() bool {
 // Stirred reports whether Work, Next or NextKept may have something new since the last call.
 func (m *Member) Stirred() bool {
 	s := m.open()
-	stirred := m.stirred || (s != nil && len(s.tasks) > 0 && !s.delegates())
+	stirred := m.stirred || (s != nil && len(s.tasks) > 0 && !s.delegates)
 	for _, g := range m.guests {
 		stirred = g.Stirred() || stirred
 	}

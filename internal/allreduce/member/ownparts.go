@@ -106,7 +106,7 @@ func (s *step) codeAhead(j *Job, stream *stream) {
 
 // hasPartReady reports whether the neighbour's next part can leave.
 func (s *step) hasPartReady(stream *stream) bool {
-	if len(stream.partQueue) == 0 || s.input == nil || !s.delegates() {
+	if len(stream.partQueue) == 0 || s.input == nil || !s.delegates {
 		return len(stream.partQueue) > 0
 	}
 	next := s.ahead[stream.partQueue[0]]

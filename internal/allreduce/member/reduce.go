@@ -10,7 +10,7 @@ import (
 
 // work takes tasks until one makes progress.
 func (s *step) work() bool {
-	for len(s.tasks) > 0 && !s.delegates() {
+	for len(s.tasks) > 0 && !s.delegates {
 		t, isDue := s.nextTask()
 		if !isDue {
 			continue

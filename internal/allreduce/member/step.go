@@ -53,6 +53,7 @@ type step struct {
 	scratch []byte
 
 	// These are for jobs.
+	delegates   bool
 	busy        map[task]bool
 	reduced     []task // whose combinations come before other tasks
 	arrivals    []*arrival
@@ -76,7 +77,7 @@ func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *st
 	return &step{
 		member: m, me: me, begun: now, store: m.storage.NewPartStore(),
 		parts: make([]pile, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
-		Schedule: schedule, busy: map[task]bool{}, ahead: map[int]*codedAhead{},
+		Schedule: schedule, delegates: m.delegatesIn(schedule), busy: map[task]bool{}, ahead: map[int]*codedAhead{},
 	}
 }
 

@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -51,7 +52,10 @@ func agreedDigest(t *testing.T, bits, groups uint32, delegates bool, memory *one
 		schedule.Slices = append(schedule.Slices, &pb.Slice{Group: group, Owner: uint64(group + 1), To: uint32(allreduce.LayoutOf(schedule, chunkValues).Chunks())})
 	}
 	if delegates {
-		s.delegate(1)
+		s.crew = &crew{random: rand.New(rand.NewPCG(1, 1))}
+		for _, m := range s.members {
+			m.Delegate(member.Delegation{})
+		}
 	}
 	var digests [][]byte
 	for range 2 {

@@ -52,7 +52,7 @@ type arrival struct {
 }
 
 func (s *step) receiveResult(chunk int, f wire.Frame) {
-	if u := s.planUnpacking(chunk); s.delegates() && (u.decodes || u.measures) && len(s.arrivals) < mostArrivals && !s.finished().Has(chunk) {
+	if u := s.planUnpacking(chunk); s.delegates && (u.decodes || u.measures) && len(s.arrivals) < mostArrivals && !s.finished().Has(chunk) {
 		s.arrivals = append(s.arrivals, &arrival{s.originOf(chunk), f.Name, bytes.Clone(f.Payload), u})
 	} else {
 		s.finish(chunk, f.Name, f.Payload, nil, nil)
