@@ -110,6 +110,22 @@ func quickest(takers []taker, cells int) []taker {
 	return takers
 }
 
+// evened gives takers rates by which they would all end together, with so many more cells. One that would end later anyway gets none.
+func evened(takers []taker, cells int) []taker {
+	leftS := func(t taker) float64 { return float64(t.left) / t.Rate }
+	rate, left, endS := 0.0, float64(cells), math.Inf(1)
+	for _, t := range slices.SortedFunc(slices.Values(takers), func(a, b taker) int { return cmp.Compare(leftS(a), leftS(b)) }) {
+		if leftS(t) < endS {
+			rate, left = rate+t.Rate, left+float64(t.left)
+			endS = left / rate
+		}
+	}
+	for i, t := range takers {
+		takers[i].Rate = max(0, endS*t.Rate-float64(t.left))
+	}
+	return takers
+}
+
 // divide grants cells in runs, by rate, and seats those takers that need it. Runs keep a record short, and a worker's neighbours few.
 func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 	var total, sum float64

@@ -14,7 +14,8 @@ const (
 	lateAfter = 2 * time.Second
 	// One that gets no further in so much of it is fenced, as even its sum may be stuck in its trainer.
 	stalledAfter = 8 * time.Second
-	// Both are at least as long as this many of its microbatches should take.
+	// Both are at least as long as this many of its microbatches should take, unless those that are done could do all its cells sooner.
+	// A trainer that hangs seems ever slower.
 	leastMicrobatches, longestS = 3, 3600
 	// What a worker has shown limits a rate that is so many times as high, by this much less with each step.
 	// Smaller errors are left to the deal's levelling.
@@ -64,11 +65,11 @@ func (l limits) relax() {
 // watch lets time pass for the seats that keep the oldest step waiting.
 func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 	for stage, row := range s.stages {
-		rates, rate, finished := map[Worker]float64{}, 0.0, 0
+		rates, rate, finished, spareRate, bestRate := map[Worker]float64{}, 0.0, 0, 0.0, 0.0
 		for _, t := range s.takers(roster[stage], nil) {
 			rate += t.Rate
 			if seat := s.seat(t.seat); seat != nil && t.left == 0 {
-				finished += seat.owes.CountWithout()
+				finished, spareRate, bestRate = finished+seat.owes.CountWithout(), spareRate+t.Rate, max(bestRate, t.Rate)
 			}
 		}
 		// A seat with a few cells may be done at any time, which says nothing of the others.
@@ -82,7 +83,8 @@ func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 			seat := s.seat(number)
 			p, least := &seat.pace, time.Duration(0)
 			if own := rates[seat.Worker]; own > 0 {
-				least = time.Duration(min(leastMicrobatches/own, longestS) * float64(time.Second))
+				repairS := leastMicrobatches/bestRate + float64(seat.owes.CountWithout())/spareRate
+				least = time.Duration(min(leastMicrobatches/own, repairS, longestS) * float64(time.Second))
 			}
 			if seat.done() != p.done || seat.queued < p.queued {
 				p.still = 0

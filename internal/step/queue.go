@@ -202,6 +202,7 @@ func (q *Queue) Tick(now time.Time, world World) {
 		if mayEnd {
 			s.age(passed)
 			s.watch(passed, believed, q.limits)
+			q.suspectStalled()
 		}
 		roster := q.limits.apply(believed)
 		s.advise(roster, i == 0)
@@ -228,6 +229,18 @@ func (q *Queue) Tick(now time.Time, world World) {
 	}
 	if len(entry.Records) > 0 {
 		q.proposal = &entry
+	}
+}
+
+// suspectStalled spares the later steps the wait for a worker that has stalled in the oldest.
+func (q *Queue) suspectStalled() {
+	for _, seat := range q.open[0].seats {
+		if !seat.pace.isStalled {
+			continue
+		}
+		for _, later := range q.open[1:] {
+			later.Suspect(seat.Worker)
+		}
 	}
 }
 

@@ -309,6 +309,27 @@ func TestAWorkerShedsWhatItWouldBeginLastAndNothingThatASlowerStageHides(t *test
 	}
 }
 
+func TestAHungTrainerIsFencedInAllStepsThoughItSeemsEverSlower(t *testing.T) {
+	b := newBench(t, 2)
+	b.tick()
+	b.say(0, Account{Counted: span(0, 49), Queued: 1})
+	b.say(1, Account{Counted: span(50, 100)})
+	for range 10 {
+		b.rates[0] /= 3
+		b.tick()
+	}
+	if steps := b.Order(Worker{}).Steps; steps != nil {
+		t.Fatalf("it has %v", steps)
+	}
+}
+
+func TestARepairGoesToThoseWithTheLeastLeft(t *testing.T) {
+	takers := evened([]taker{{Candidate{Rate: 1}, 1, 30}, {Candidate{Rate: 1}, 2, 4}, {Candidate{Rate: 2}, 3, 0}}, 20)
+	if takers[0].Rate != 0 || takers[1].Rate != 4 || takers[2].Rate != 16 {
+		t.Fatal(takers)
+	}
+}
+
 func TestAWorkerWithNoRateShedsAllIfAnotherCanTakeIt(t *testing.T) {
 	b := newBench(t, 1)
 	b.rates[0], b.rates[2], b.rates[3] = 0, 0, 0

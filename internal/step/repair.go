@@ -45,12 +45,21 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 		}
 		if takers := s.takers(roster[stage], r.Fences); len(takers) > 0 {
 			r.Yields = append(r.Yields, yields...)
-			s.divide(&r, stage, vacant, quickest(takers, vacant.CountWithout()))
+			s.divide(&r, stage, vacant, evened(quickest(takers, vacant.CountWithout()), vacant.CountWithout()))
 		} else if offered.AddAll(row.unheld); !s.mayGetATaker(roster[stage], r.Fences) && s.isNeeded(offered) {
-			return r, abortf(NoWorker, stage, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
+			return r, s.lacksWorkers(stage, r.Fences)
 		}
 	}
 	return r, nil
+}
+
+// lacksWorkers takes the fences that are about to be stored.
+func (s *Step) lacksWorkers(stage int, fences []Fence) *Abort {
+	refuses := func(f Fence) bool { return f.Fault == Refusal && s.seat(f.Seat).stage == stage }
+	if slices.ContainsFunc(fences, refuses) || !isEmpty(s.stages[stage].refused) {
+		return abortf(NoWorker, stage, "a worker of stage %d got no sound gradient, and the stage has no other left: check that trainer's log, the data and the learning rate", stage)
+	}
+	return abortf(NoWorker, stage, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
 }
 
 // fence returns the one that a seat needs now. Its Fault is 0 if it needs none.

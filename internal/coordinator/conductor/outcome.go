@@ -56,7 +56,7 @@ func (s *stage) whyItCannotBegin(now time.Time) string {
 // cause is that of the stage's own abort.
 func (s *stage) cause() step.Cause {
 	switch {
-	case s.started() && s.whyTainted() != "":
+	case s.started() && (s.tally.Tied || s.whyTainted() != ""):
 		return step.Tainted
 	case s.started() && !s.rollsBack:
 		return step.RoundFailed

@@ -124,7 +124,7 @@ func (c *commons) oldest() *passage {
 
 // muster shows the crews their peers. After a takeover, one that has yet to be heard is taken to be the worker that the table has.
 func (c *Conductor) muster(now time.Time, p *passage) {
-	seated := map[uint64]step.Worker{}
+	oldest, seated := c.oldest(), map[uint64]step.Worker{}
 	if p.work != nil {
 		p.seats = p.work.Seats()
 	}
@@ -149,10 +149,11 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 				Worker: worker, Form: &v.form, Work: work, IsReachable: v.address() != "", Site: v.site, Link: c.linkOf(v),
 				IsOff: v.restsUnder(p.plan) || v.onlyAggregates() || work.GetIdle() || work.GetLeaving(), Hindrance: c.stages[stage].whyUnfit(now, p, v),
 				IsSpare: c.spareIDs[id], IsSeated: seated[id] == worker, Probation: v.conduct.Left,
+				IsAwaited: p != oldest && oldest.crews[stage].Stints[id].MayWork(),
 			})
 		}
 	}
-	oldest, deadline := c.oldest(), controls.Deadline(c.settings, p.plan)
+	deadline := controls.Deadline(c.settings, p.plan)
 	grace := min(max(leastGrace, seconds(p.roster.TakesS(c.shapeOf(p).Microbatches)/4)), max(leastGrace, deadline/2))
 	p.roster = crew.Muster(now, p.crews, peers, crew.Terms{
 		Pipeline: controls.Pipeline(c.settings, p.plan), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (oldest.work != nil && oldest.work.IsComplete()),

@@ -205,6 +205,22 @@ func newOverlappingScript(t *testing.T) *script {
 	return s
 }
 
+func TestTheStepAheadIsDealtToAllWhomTheOldestCountsOn(t *testing.T) {
+	s := newOverlappingScript(t)
+	s.peers[0].hand.WorksAhead, s.partner.hand.WorksAhead, s.peers[1].hand.IsAbsent = true, true, true
+	if s.play(time.Second+paceEvery, waiting); len(s.peers[1].hand.Order.Steps) != 2 || s.peers[1].hand.Order.Steps[1].Seat == 0 {
+		t.Errorf("a trainer that is a moment later than the first has %v", s.peers[1].hand.Order)
+	}
+}
+
+func TestAReplicaWithoutMicrobatchesVotesByItsRequest(t *testing.T) {
+	s := newSwiftScript(t, 2)
+	s.peers[0].sketch, s.peers[1].idle, s.peers[1].hand = sketchOf(1), true, &Hand{Base: new(uint64), Sketch: sketchOf(2), IsIdle: true}
+	if s.finishStep(); len(s.outcome.Tie) != 2 || s.outcome.Cause != string(step.Tainted) {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
 func TestAStepThatWasOnlyBegunAheadOutlastsItsTrainers(t *testing.T) {
 	s := newOverlappingScript(t)
 	s.peers[0].hand.WorksAhead, s.partner.hand.WorksAhead = true, true

@@ -26,7 +26,17 @@ func (v *volunteer) testify(report *pb.Report) {
 		if at := report.Standing.GetTrainer(); hasSketches && at.GetStep()+1 == report.Step && at.GetStage() == report.Stage {
 			seat.stage.ballot.Vote(v.id, v.name, report.Standing.GetSketch(), false)
 		}
+		seat.voteByAsk(report)
 		seat.stage.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
+	}
+}
+
+// voteByAsk is for a pipeline's replica that has no microbatches, and so hands nothing in.
+func (s *seat) voteByAsk(report *pb.Report) {
+	for _, ask := range report.Work.GetAsks() {
+		if ask.Base != nil && *ask.Base+1 == s.stage.step && ask.Stage == report.Stage && s.stage.oldest().work != nil && !s.stint().HasWorked {
+			s.stage.ballot.Vote(s.id, s.name, ask.Sketch, false)
+		}
 	}
 }
 

@@ -89,8 +89,8 @@ func (c *Crew) MannedAt() time.Time { return c.mannedAt }
 // IsReady reports whether the peer could begin at once, as of the last roster.
 func (s *Stint) IsReady() bool { return s.serves && s.mayWork }
 
-// MayWork reports whether it could, or is expected to, soon.
-func (s *Stint) MayWork() bool { return s.mayWork }
+// MayWork reports whether it could, or is expected to, soon. It is false of nil.
+func (s *Stint) MayWork() bool { return s != nil && s.mayWork }
 
 // Waits reports whether its trainer will take no task, and can go on only once the step has ended.
 func (s *Stint) Waits() bool { return s.waits }

@@ -34,6 +34,8 @@ type Peer struct {
 	Hindrance string
 	// IsSpare is by the plan. IsSeated says that it has a seat which is not fenced.
 	IsSpare, IsSeated bool
+	// IsAwaited says that the step before, which is undecided, counts on it.
+	IsAwaited bool
 	// Probation is how many steps of that it has left.
 	Probation int
 }
@@ -170,7 +172,7 @@ func (c *Crew) expect(now time.Time, line []Peer, terms Terms) (isExpected func(
 	wasInTime := func(p Peer) bool { return p.wasInTime(p.Incarnation, c.stage, c.key.Step-1) }
 	isCold := !slices.ContainsFunc(line, wasInTime)
 	isExpected = func(p Peer) bool {
-		return !c.isExcused(p) && !c.Stints[p.Peer].hasAsked && (isCold || wasInTime(p) || p.IsSeated)
+		return !c.isExcused(p) && !c.Stints[p.Peer].hasAsked && (isCold || wasInTime(p) || p.IsAwaited || p.IsSeated)
 	}
 	ready, coming := 0, 0
 	for _, p := range line {
