@@ -8,7 +8,6 @@ type labCommands struct {
 	Timetable labTimetableCommand `cmd:"" help:"Say where the time of a run's steps went."`
 	Soak      labSoakCommand      `cmd:"" help:"Run random faults of every kind for a while, and judge the run."`
 	Sim       labSimCommand       `cmd:"" help:"Run the protocol through made-up faults in a simulator that replays from a seed."`
-	Step      labStepCommand      `cmd:"" help:"Run the cores of the step that repairs itself in a simulator: through random faults, or timed like a scenario."`
 	Crowd     labCrowdCommands    `cmd:"" help:"Load real coordinators with thousands of volunteers that move no vectors."`
 	Draw      labDrawCommand      `cmd:"" help:"Print the scenario of a swarm drawn at random."`
 	Floor     labFloorCommand     `cmd:"" help:"Print the least time in which a scenario's starting swarm could average."`

@@ -16,7 +16,7 @@ import (
 
 var chaosSeeds = flag.Int("chaos-seeds", 400, "how many runs TestChaos makes")
 
-// TestChaos shares no code with internal/lab/stepsim, and grants the cores less than that does. Two leaders rule at once, each
+// TestChaos shares no code with internal/lab/stepsearch, and grants the cores less than that does. Two leaders rule at once, each
 // with its own false roster and its own rounds, which end with it. Any message that was ever sent may come again. Trainers
 // have many tasks, and answer in any order. Then all is calm, and the open steps must end though no time passes.
 //

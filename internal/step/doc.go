@@ -9,5 +9,5 @@
 // A cell's debt moves in two ways only. Its seat is fenced, which voids the seat's sum. Or the seat has yielded the cell,
 // and so promised never to count it. That is why no cell counts twice.
 //
-// The conductor runs it, and internal/lab/stepsim searches and simulates it. journal/530-the-new-step.md has the protocol in full.
+// The conductor runs it, and internal/lab/stepsearch searches it. journal/530-the-new-step.md has the protocol in full.
 package step

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// These tests have what honest workers never bring about, and the policies. The protocol is tested in internal/lab/stepsim.
+// These tests have what honest workers never bring about, and the policies. The protocol is tested in internal/lab/stepsearch.
 
 // A bench has a queue with two stages of two workers, numbered 0 to 3, and a ledger that stores at once.
 type bench struct {

@@ -21,7 +21,7 @@ const inConductor, inStation = "../coordinator/conductor/", "../pipeline/station
 // The step's own last check turns a gap into an abort. Without it the judge sees the bug itself.
 var uncheckedReceipts = edit{"../step/step.go", "err := receipt.Check(s.Shape); err != nil", "err := receipt.Check(s.Shape); false"}
 
-// These are in the shells around the step's cores, whose own bugs package stepsim plants. Each has the promise that it must be seen to break.
+// These are in the shells around the step's cores, whose own bugs package stepsearch plants. Each has the promise that it must be seen to break.
 var plantedRepairBugs = map[Promise][]plantedBug{
 	rightAverage: {
 		{"a repair takes the place of its peer's first sum", []edit{

@@ -16,7 +16,7 @@ import (
 
 // Off by default, as it prints much. Turn it on to read an input that fails. There is no gain to measure
 // (journal/bugs/stale-fuzzers.md).
-var tellLies = flag.Bool("tell", false, "print the stories of FuzzLies")
+var tells = flag.Bool("tell", false, "print the stories of FuzzLies, and of bad volunteers")
 
 // A garbler is one machine that damages its reports and frames. It keeps up each kind of damage for a while.
 type garbler struct {
@@ -79,7 +79,7 @@ func FuzzLies(f *testing.F) {
 		story := garble.Pick(dice, Averaging, Training, Guests, Archiving, States, Beginning, Ties, Ring, Idling, Overlap) +
 			garble.Pick[Story](dice, "", "", withTarget) + garble.Pick[Story](dice, "", "", asLarge)
 		var transcript io.Writer
-		if *tellLies {
+		if *tells {
 			transcript = t.Output()
 		}
 		v := tellWith(&garbler{dice: dice, index: dice.Roll(2)}, seed, story, transcript).Violation

@@ -65,6 +65,9 @@ type pass struct {
 // The draws of a forward pass stand for the masks behind its input, and behind its output.
 type draws struct{ in, out uint64 }
 
+// poison stands for an activation that is not finite.
+const poison = 1
+
 // serve takes a sitting as far as it can go now.
 func (t *trainer) serve(s *sitting) (isVoid bool) {
 	p, w := t.peer, t.peer.w
@@ -179,10 +182,15 @@ func (t *trainer) compute(s *sitting, task station.Task) {
 			answer.Refused = true
 		case w.now < p.habits.losesUntil:
 			answer.Lost = true
+		case len(task.Input) > 0 && (drawn.in == poison || w.now < p.habits.rejectsUntil):
+			answer.BadInput = true
 		case task.Pass == station.Forward:
 			answer.Repeatable = !p.script().handsInOnce && !p.script().hasDropout
 			if drawn.out = drawn.in; p.script().hasDropout {
 				drawn.out = w.Uint64()
+			}
+			if w.now < p.habits.poisonsUntil && at.stage+1 < w.positions() {
+				drawn.out = poison
 			}
 			s.kept[task.Microbatch], answer.Output = drawn, w.cargo(at, at.stage+1, false, drawn.out)
 		default:

@@ -12,9 +12,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
+const usualSeeds = 200
+
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeeds")
-	seeds     = flag.Int("seeds", 200, "how many seeds TestSeeds runs")
+	seeds     = flag.Int("seeds", usualSeeds, "how many seeds TestSeeds runs")
 )
 
 // openSeeds lie in a test's range, and meet an open bug. Each has a marked test of its own, and may fail only with its symptom.

@@ -29,6 +29,8 @@ type habits struct {
 	sluggishUntil     time.Duration // its microbatches take ten times as long
 	refusesUntil      time.Duration // their numbers are not finite
 	losesUntil        time.Duration // it has no memory for them
+	rejectsUntil      time.Duration // it calls every parcel bad
+	poisonsUntil      time.Duration // its outputs are not finite, and it does not notice
 	slipsUntil        time.Duration // it gets one step of its optimizer wrong
 	faultyUntil       time.Duration // it gets every one wrong
 	slips             int           // so far

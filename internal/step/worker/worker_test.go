@@ -6,7 +6,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/step"
 )
 
-// These tests have what honest neighbours never send. The protocol is tested in internal/lab/stepsim.
+// These tests have what honest neighbours never send. The protocol is tested in internal/lab/stepsearch.
 
 var (
 	key      = step.Key{Step: 1, Plan: 1, Entry: 1}

@@ -1,4 +1,4 @@
-package stepsim
+package stepsearch
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package stepsim
+package stepsearch
 
 import (
 	"flag"
@@ -10,9 +10,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
-// Off by default, as it is slow. It shows that the search and the storms each find every planted bug: turn it on after a change
+// Off by default, as it is slow. It shows that the search finds every planted bug: turn it on after a change
 // to the step's cores or to the judge. There is no other gain to measure (journal/531-searching-the-step.md).
-var plant = flag.Bool("plant", false, "search and simulate once with each planted bug, which takes some minutes")
+var plant = flag.Bool("plant", false, "search once with each planted bug, which takes some minutes")
 
 var seek = flag.String("seek", "", "pass over broken promises that do not match this, as a planted bug may break several")
 
@@ -149,7 +149,7 @@ var plantedBugs = []struct {
 	}},
 }
 
-// TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is found twice.
+// TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is found.
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
@@ -157,15 +157,13 @@ func TestPlantedBugs(t *testing.T) {
 			if !*plant {
 				return
 			}
-			search := []string{"-run", "^TestSearch$/" + bug.scope, fmt.Sprintf("-full=%t", bug.scope != "")}
-			for _, args := range [][]string{search, {"-run", "^TestStorms$", "-seeds", "5000"}} {
-				command := append([]string{"test", "-vet=off", "-overlay", overlay, "-timeout", "10m", ".", "-seek", bug.breaks}, args...)
-				output, err := exec.CommandContext(t.Context(), "go", command...).CombinedOutput()
-				if found := regexp.MustCompile(".*broken promise: .*(" + bug.breaks + ").*").Find(output); found != nil {
-					t.Logf("%s", found)
-				} else {
-					t.Errorf("%s does not find %q (%v):\n%.2000s", args[1], bug.breaks, err, output)
-				}
+			search := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-timeout", "10m", ".", "-seek", bug.breaks,
+				"-run", "^TestSearch$/"+bug.scope, fmt.Sprintf("-full=%t", bug.scope != ""))
+			output, err := search.CombinedOutput()
+			if found := regexp.MustCompile(".*broken promise: .*(" + bug.breaks + ").*").Find(output); found != nil {
+				t.Logf("%s", found)
+			} else {
+				t.Errorf("the search does not find %q (%v):\n%.2000s", bug.breaks, err, output)
 			}
 		})
 	}
