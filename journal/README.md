@@ -298,3 +298,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Activations nearer their limit](624-activations-nearer-their-limit.md)
 - [Several contributions from a peer: fold them](640-folding-contributions.md)
 - [Coding on all cores, outside the lock](641-coding-on-all-cores.md)
+- [Judging the new step](670-judging-the-new-step.md)
