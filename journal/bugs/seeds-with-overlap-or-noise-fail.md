@@ -22,7 +22,7 @@ Another kind, in which a member sent a part again (`averaging --noise` 5031, 508
 
 **What failed.** Nothing was built for these two.
 
-**Test**, marked as expected to fail: `TestAStormWithOverlapAndNoiseWaitsForNoStraggler`, on the fresh seed below. None shows the two first kinds now. Seed 5046 has taken another course since members and disks are counted apart, and passes. Its cause was not touched.
+**Test.** None is marked. With [the new step](../670-judging-the-new-step.md), 40 retakes of the fresh seed 56 below show no straggler, and `TestPipelinesThatOnceStoodStillGoOn` has it. Its cause has a marked test of its own. None shows the two first kinds now. Seed 5046 has taken another course since members and disks are counted apart, and passes. Its cause was not touched.
 Thirteen more of the seeds above were told again, and pass: all with `--ahead` but 5033. So did 351 fresh ones of `ties`, `hangs`, `idling --noise` and `training --noise`, all with `--ahead`.
 
 Of 900 more with overlap, from 470000000, five fail:

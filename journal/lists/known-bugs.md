@@ -75,15 +75,15 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K69 | open | [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](../bugs/a-lone-coordinator-waits-for-the-organiser.md) | `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` |
 | K70 | open | [A stage whose last steps are lost with all their holders waits for the organiser](../bugs/a-wiped-stage-waits-for-the-organiser.md) | `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` |
 | K71 | fixed | [`restore` asked nothing beside a live run, and made a run of three one of one](../bugs/a-restore-stops-the-live-run.md) |  |
-| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` |
-| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` |
+| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestOtherSeedsWithStates` |
+| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestOtherSeedsWithStates` |
 | K74 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K75 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K76 | open | [Nobody can replay the steps of an earlier edition that had no published code](../bugs/own-scripts-cannot-replay-across-an-edition.md) | `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` |
 | K77 | fixed | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) |  |
 | K78 | fixed | [An archive's own mishap can pause the run](../bugs/an-archives-mishap-pauses-the-run.md) |  |
-| K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | `TestAStormWithOverlapAndNoiseWaitsForNoStraggler` |
-| K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | `TestAStormWithOverlapAndNoiseWaitsForNoStraggler` |
+| K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
+| K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
 | K81 | fixed | [bfloat16 replicas with unlike kernels agreed for only 16 steps](../bugs/bfloat16-replicas-part.md) |  |
 | K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
 | K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |

@@ -42,11 +42,17 @@ func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T
 	}
 }
 
-func TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn(t *testing.T) {
+// The dealer's steps showed these, and no retake that was tried does now.
+func TestPipelinesThatOnceStoodStillGoOn(t *testing.T) {
 	t.Parallel()
-	const symptom = "no 2 rounds in a row have answered every peer"
-	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
-	wantNoRetakeToShow(t, symptom, 706006308, States.WithTarget(), 36)
+	for seed, story := range map[uint64]Story{
+		706006308: States.WithTarget().Retake(36), 950002952: States.WithTarget().Retake(33), 960000652: States.Retake(209),
+		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170),
+	} {
+		if v := Run(seed, nil, story).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
 }
 
 // Other stories pass if the organiser has to do that.
@@ -119,10 +125,8 @@ func TestOtherSeedsWithStates(t *testing.T) {
 		retake  uint64
 		symptom string
 	}{
-		{950002952, States.WithTarget(), 33, "no 2 rounds in a row have answered every peer"},
 		{950005525, States.WithGuard(), 7, "the archive's copy is long gone"},
-		{980003168, Archiving.WithTarget().AsHeavy(), 2, "no 2 rounds in a row have answered every peer"},
-		{960000652, States, 209, "after a trainer asked for microbatches"},
+		{980003168, Archiving.WithTarget().AsHeavy(), 4, "no 2 rounds in a row have answered every peer"},
 		{960002379, States.AsHeavy(), 66, "is undecided after"},
 		{960001089, Custody, 0, "must not own"},
 	} {

@@ -87,10 +87,3 @@ func TestASoundPeersUploadCountsInAStorm(t *testing.T) {
 		wantNothingAvoidable(t, 880390, retake)
 	}
 }
-
-func TestAStormWithOverlapAndNoiseWaitsForNoStraggler(t *testing.T) {
-	t.Parallel()
-	const symptom = "waits for the straggler"
-	testkit.KnownBug(t, "seeds-with-overlap-or-noise-fail", symptom)
-	wantNoRetakeToShow(t, symptom, 470000056, States.WithNoise().AsHeavy().LookingAhead(), 170)
-}
