@@ -77,3 +77,9 @@ With 2,048 cells a worker, following repeated orders took 60% of the station's t
 
 The worker yields and contributes at once, and the peer stays until the steps with its cells are decided, for a minute at most. Only then does it tell the round that it leaves.
 `swarmweave volunteer` used to interrupt the script first, which would have made each goodbye a repair. It now waits for the same.
+
+## Under faults
+
+With the lab's trainers on a loaded machine, no step aborted or lacked a microbatch, and 1% of the computing was redone.
+`worst-moments-12` had longest gaps of 5.0 and 6.0 s in two seeds, and `worst-moments-48` of 14.4 s in one.
+That gap was a freeze. The lab stops a trainer's passes and not its heartbeat, so the leader fenced it, after 8 s. Failing it here after 5 s would save three, and would also fail every trainer that evaluates or compiles amid an overlapped step.
