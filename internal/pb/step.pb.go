@@ -889,6 +889,7 @@ type SeatAccount struct {
 	LeftOut       []uint32               `protobuf:"varint,7,rep,packed,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	Rejected      []*Share               `protobuf:"bytes,8,rep,name=rejected,proto3" json:"rejected,omitempty"`
 	Queued        uint32                 `protobuf:"varint,9,opt,name=queued,proto3" json:"queued,omitempty"`
+	Begun         uint32                 `protobuf:"varint,15,opt,name=begun,proto3" json:"begun,omitempty"`
 	Closed        bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	Failed        bool                   `protobuf:"varint,11,opt,name=failed,proto3" json:"failed,omitempty"`
 	Refused       []uint32               `protobuf:"varint,12,rep,packed,name=refused,proto3" json:"refused,omitempty"`
@@ -989,6 +990,13 @@ func (x *SeatAccount) GetRejected() []*Share {
 func (x *SeatAccount) GetQueued() uint32 {
 	if x != nil {
 		return x.Queued
+	}
+	return 0
+}
+
+func (x *SeatAccount) GetBegun() uint32 {
+	if x != nil {
+		return x.Begun
 	}
 	return 0
 }
@@ -2105,7 +2113,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05cells\x18\x04 \x03(\rR\x05cells\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x01R\x06weight\"\xdc\x03\n" +
+	"\x06weight\x18\x05 \x01(\x01R\x06weight\"\xf2\x03\n" +
 	"\vSeatAccount\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x18\n" +
@@ -2115,7 +2123,8 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\ayielded\x18\x06 \x03(\rR\ayielded\x12\x19\n" +
 	"\bleft_out\x18\a \x03(\rR\aleftOut\x120\n" +
 	"\brejected\x18\b \x03(\v2\x14.swarmweave.v1.ShareR\brejected\x12\x16\n" +
-	"\x06queued\x18\t \x01(\rR\x06queued\x12\x16\n" +
+	"\x06queued\x18\t \x01(\rR\x06queued\x12\x14\n" +
+	"\x05begun\x18\x0f \x01(\rR\x05begun\x12\x16\n" +
 	"\x06closed\x18\n" +
 	" \x01(\bR\x06closed\x12\x16\n" +
 	"\x06failed\x18\v \x01(\bR\x06failed\x12\x18\n" +

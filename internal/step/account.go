@@ -12,9 +12,9 @@ type account struct {
 	contributions        []Contribution
 	yielded, leftOut     Set
 	// failed has the yields that it left out or rejected.
-	failed  Set
-	refused Set
-	queued  int
+	failed        Set
+	refused       Set
+	queued, begun int
 
 	isHeard, isClosed, hasFailed, contradicts bool
 }
@@ -23,7 +23,7 @@ func (s *seat) hear(a Account) {
 	s.isHeard = true
 	s.isClosed = s.isClosed || a.Closed
 	s.hasFailed = s.hasFailed || a.Failed
-	s.queued = a.Queued
+	s.queued, s.begun = a.Queued, a.Begun
 	s.counted.AddAll(a.Counted)
 	s.refused.AddAll(a.Refused.Intersect(s.holds))
 	for _, c := range a.Contributions {

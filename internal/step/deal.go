@@ -168,7 +168,9 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 			seat := s.seat(number)
 			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: s.isComplete}
 			if shed := sheds[number]; shed > 0 {
-				advice.Shed = s.lastTaken(without(seat.owes, seat.counted), shed)
+				// It keeps what it has begun. A run of the rest is spread evenly over the time that is left.
+				left := without(seat.owes, seat.counted)
+				advice.Shed = lowest(without(left, s.firstTaken(left, min(seat.begun, seat.left()-shed))), shed)
 			}
 			advice.Shed.AddAll(unwantedCells.Intersect(seat.holds))
 			if stage == 0 {
@@ -207,13 +209,17 @@ func (s *Step) sheds(roster [][]Candidate) map[int]int {
 	}
 	endsInS := slices.Max(leftS)
 	for stage := range takers {
+		mostS := overloaded * shareS
+		if slices.ContainsFunc(takers[stage], func(t taker) bool { return t.seat == 0 && t.Rate*leftS[stage] > 1 }) {
+			mostS = min(mostS, shareS+lateByS) // a worker has come since the deal
+		}
 		for _, t := range takers[stage] {
 			if float64(t.left)/t.Rate <= endsInS+lateByS {
 				continue
 			}
 			// It must slow down again to shed again, or slow seats could pass a cell round for ever.
 			seat := s.seat(t.seat)
-			if float64(seat.owes.CountWithout())/t.Rate > overloaded*shareS && (seat.shedAt == 0 || overloaded*t.Rate < seat.shedAt) {
+			if float64(seat.owes.CountWithout())/t.Rate > mostS && (seat.shedAt == 0 || overloaded*t.Rate < seat.shedAt) {
 				sheds[t.seat], seat.shedAt = t.left-int(leftS[stage]*t.Rate), t.Rate
 			}
 		}

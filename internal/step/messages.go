@@ -93,8 +93,9 @@ type Account struct {
 	// Rejected has those of them for which a neighbour has sent a parcel that is not fit to compute with.
 	Rejected []Share
 	// Queued counts what waits for the worker itself: tasks for its trainer, to which its peer adds the parcels for its link.
-	// It alone may shrink. It tells a seat that is slow from those that wait for it.
-	Queued int
+	// It tells a seat that is slow from those that wait for it. Begun counts the uncounted cells that have had an input or a pass.
+	// Only these two may shrink.
+	Queued, Begun int
 	// Closed says that it will run no more passes in this step.
 	Closed bool
 	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.

@@ -292,8 +292,9 @@ func TestAWorkerThatSlowsDownShedsAndOneThatWaitsDoesNot(t *testing.T) {
 	}
 }
 
-func TestAWorkerShedsWhatItWouldBeginLastAndNothingThatASlowerStageHides(t *testing.T) {
+func TestAWorkerKeepsWhatItHasBegunAndShedsNothingThatASlowerStageHides(t *testing.T) {
 	b := newBench(t, 1)
+	b.say(0, Account{Begun: 5})
 	b.rates = map[uint64]float64{0: 1, 1: 10, 2: 1, 3: 1}
 	b.tick()
 	if shed := b.assignment(0).Shed; !isEmpty(shed) {
@@ -302,10 +303,22 @@ func TestAWorkerShedsWhatItWouldBeginLastAndNothingThatASlowerStageHides(t *test
 	b.rates[2], b.rates[3] = 10, 10
 	b.tick()
 	a := b.assignment(0)
-	for kept := range without(a.Owes, a.Shed).All() {
-		if slices.ContainsFunc(slices.Collect(a.Shed.All()), func(shed int) bool { return Rank(shed) < Rank(kept) }) || isEmpty(a.Shed) {
-			t.Fatalf("it keeps %d, and sheds %v", kept, slices.Collect(a.Shed.All()))
-		}
+	if a.Shed.CountWithout() != 41 || overlap(a.Shed, a.firstTaken(a.Owes, 5)) {
+		t.Fatalf("it sheds %v", slices.Collect(a.Shed.All()))
+	}
+}
+
+func TestAWorkerThatComesAfterTheDealGetsItsShare(t *testing.T) {
+	b := newBench(t, 2)
+	b.rates = map[uint64]float64{0: 10, 2: 100}
+	b.tick()
+	b.rates[1] = 2.5
+	b.tick()
+	a := b.Order(Worker{}).Steps[1]
+	b.Hear(Report{Steps: []Account{{Key: a.Key, Seat: a.Seat.Number, Granted: a.Granted, Yielded: a.Shed}}})
+	b.tick()
+	if steps := b.Order(Worker{Peer: 1}).Steps; len(steps) == 0 || steps[len(steps)-1].Owes.CountWithout() != 20 {
+		t.Fatalf("it has %v", steps)
 	}
 }
 

@@ -49,13 +49,13 @@ func (s Shape) Cell(position, microbatch int) (stage, cell int) {
 // feeds all its neighbours at once, each by its share.
 func Rank(microbatch int) uint32 { return uint32(microbatch) * 0x9e3779b9 }
 
-// lastTaken returns the n of some cells that are the least likely to be begun.
-func (s Shape) lastTaken(cells Set, n int) (last Set) {
+// firstTaken returns the n of some cells that come first in that order, or all if there are no more.
+func (s Shape) firstTaken(cells Set, n int) (first Set) {
 	inOrder := slices.SortedStableFunc(cells.All(), func(a, b int) int { return cmp.Compare(Rank(a%s.Microbatches), Rank(b%s.Microbatches)) })
-	for _, cell := range inOrder[max(0, len(inOrder)-n):] {
-		last.Add(cell)
+	for _, cell := range inOrder[:min(n, len(inOrder))] {
+		first.Add(cell)
 	}
-	return last
+	return first
 }
 
 // cellsOf returns a stage's cells of some microbatches.

@@ -161,10 +161,10 @@ func (s *stage) reviewContributions() {
 	s.changed = s.changed || s.holdsMeansBack() != s.schedule.GetAwaitsMore()
 }
 
-// hasLost is false of a peer that is only presumed gone, or has yet to report on the step.
+// hasLost is false of a peer that only the round presumes gone, or has yet to report on the step.
 func (s *seat) hasLost(id step.ID) bool {
 	switch {
-	case s.isPresumed():
+	case s.isPresumed() && !s.isFenced():
 		return false
 	case !s.isMember():
 		return true

@@ -152,6 +152,7 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 				IsAwaited: p != oldest && oldest.crews[stage].Stints[id].MayWork(),
 			})
 		}
+		peers[stage] = c.withoutTheDying(now, own, peers[stage])
 	}
 	deadline := controls.Deadline(c.settings, p.plan)
 	grace := min(max(leastGrace, seconds(p.roster.TakesS(c.shapeOf(p).Microbatches)/4)), max(leastGrace, deadline/2))
@@ -162,6 +163,25 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 	if p.askedAt = cmp.Or(p.askedAt, now); !c.isAskedFor(now, p) {
 		p.askedAt = time.Time{}
 	}
+}
+
+// withoutTheDying gives up a worker before its silence is sure, if others are ready and the run's silences have nearly all been deaths.
+// A wrong guess costs a repair, and a right one saves the rest of the wait. Several at once are rather behind one bad link.
+func (c *commons) withoutTheDying(now time.Time, own *crew.Crew, peers []crew.Peer) []crew.Peer {
+	const leastFatality = 0.85
+	heard := those(peers, func(p crew.Peer) bool { return c.volunteers[p.Peer].Unheard(now) <= presumeAfter })
+	isReady := func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() }
+	mayGiveUp := len(heard) == len(peers)-1 && slices.ContainsFunc(heard, isReady)
+	return those(peers, func(p crew.Peer) bool {
+		v := c.volunteers[p.Peer]
+		return !mayGiveUp || v.Unheard(now) <= presumeAfter || c.allChurn.Fatality(now, &v.life) < leastFatality
+	})
+}
+
+// isFenced reports whether the peer has had seats in the stage's step, and has none left.
+func (s *seat) isFenced() bool {
+	own := those(s.stage.oldest().seats, func(view step.SeatView) bool { return view.Peer == s.id })
+	return own != nil && own[len(own)-1].Fault != 0
 }
 
 func (c *commons) linkOf(v *volunteer) float64 {

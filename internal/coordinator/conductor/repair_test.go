@@ -98,6 +98,23 @@ func TestTheRivalDoesWithoutWhatALostWorkerHadCounted(t *testing.T) {
 	}
 }
 
+func TestAHiccupCostsARepairOnlyWhereSilencesHaveBeenDeaths(t *testing.T) {
+	for deaths, repaired := range map[int][]uint64{0: nil, 3: {1}} {
+		s := newSwiftScript(t, 6)
+		s.finishStep()
+		for _, p := range s.peers[6-deaths:] {
+			p.dead = true
+		}
+		s.finishStep()
+		s.beginStep(0)
+		s.peers[0].dead = true
+		s.play(2*time.Second, waiting)
+		s.peers[0].dead, s.peers[0].hand.Stalls = false, false
+		s.finishStep()
+		s.checkWhole(repaired...)
+	}
+}
+
 func TestANewLeaderFencesNobodyWhomItHasYetToHear(t *testing.T) {
 	s := newSwiftScript(t, 3)
 	s.beginStep(2)

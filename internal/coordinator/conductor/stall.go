@@ -19,8 +19,9 @@ const (
 
 // A stall is how long no parcel of a step has arrived, and no cell has been counted.
 type stall struct {
-	moves   int
-	movedAt time.Time
+	moves     int
+	movedAt   time.Time
+	excusedAt time.Time // when a stage last had no trainer, or a worker was suspected
 	// These go by the rates of that time, as a trainer that hangs seems ever slower.
 	limit, patience time.Duration
 	suspects        int // so far
@@ -58,7 +59,10 @@ func (c *Conductor) watchStall(now time.Time) {
 	if moves != p.stall.moves || !p.isComputing() || p.stall.movedAt.IsZero() {
 		c.noteMove(now, p, moves)
 	}
-	if now.Sub(latest(p.stall.movedAt, c.bornAt)) <= limit || p.lacksTrainers() {
+	if p.lacksTrainers() {
+		p.stall.excusedAt = now
+	}
+	if now.Sub(latest(p.stall.movedAt, p.stall.excusedAt, c.bornAt)) <= limit {
 		return
 	}
 	suspect, isFound := crew.WhoStalls(holders)
@@ -71,7 +75,7 @@ func (c *Conductor) watchStall(now time.Time) {
 	if !isFound || !slices.ContainsFunc(p.roster.Stages[suspect.Stage], couldTakeOver) {
 		return
 	}
-	p.stall.movedAt, p.stall.suspects = now, p.stall.suspects+1
+	p.stall.excusedAt, p.stall.suspects = now, p.stall.suspects+1
 	c.log.Info("it passes too few microbatches on", "stage", suspect.Stage, "step", p.key.Step, "peer", c.nameOrID(suspect.Peer))
 	for _, work := range c.queue.Open() {
 		work.Suspect(suspect.Worker)

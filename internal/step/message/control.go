@@ -53,7 +53,8 @@ func FromReport(r step.Report) *pb.WorkReport {
 		return &pb.SeatAccount{
 			Key: FromKey(a.Key), Seat: uint32(a.Seat), Granted: a.Granted, Counted: FromCells(a.Counted),
 			Contributions: each(a.Contributions, FromContribution), Yielded: FromCells(a.Yielded), LeftOut: FromCells(a.LeftOut),
-			Rejected: each(a.Rejected, fromShare), Queued: uint32(a.Queued), Closed: a.Closed, Failed: a.Failed, Refused: FromCells(a.Refused),
+			Rejected: each(a.Rejected, fromShare), Queued: uint32(a.Queued), Begun: uint32(a.Begun),
+			Closed: a.Closed, Failed: a.Failed, Refused: FromCells(a.Refused),
 		}
 	})}
 }
@@ -70,7 +71,8 @@ func ToReport(m *pb.WorkReport, from step.Worker, widthOf Width) step.Report {
 		return step.Account{
 			Key: key, Seat: int(a.Seat), Granted: a.Granted, Counted: ToCells(a.Counted, width),
 			Contributions: each(a.Contributions, contribution), Yielded: ToCells(a.Yielded, width), LeftOut: ToCells(a.LeftOut, width),
-			Rejected: toShares(a.Rejected, width), Queued: int(a.Queued), Closed: a.Closed, Failed: a.Failed, Refused: ToCells(a.Refused, width),
+			Rejected: toShares(a.Rejected, width), Queued: int(a.Queued), Begun: int(a.Begun),
+			Closed: a.Closed, Failed: a.Failed, Refused: ToCells(a.Refused, width),
 		}
 	})}
 }

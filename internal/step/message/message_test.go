@@ -51,7 +51,7 @@ func TestMessagesComeBackWhole(t *testing.T) {
 	}}}
 	report := step.Report{From: own.Worker, Version: 15, Steps: []step.Account{{
 		Key: key, Seat: 7, Granted: 16, Counted: cells(9), Contributions: sums, Yielded: cells(10), LeftOut: cells(11), Rejected: shares,
-		Queued: 17, Closed: true, Failed: true, Refused: cells(12),
+		Queued: 17, Begun: 21, Closed: true, Failed: true, Refused: cells(12),
 	}}}
 	route, trace := worker.Route{Key: key, From: own, To: other}, worker.Trace{Seat: 18, Draw: 19}
 	request := worker.Request{Route: route, Version: 20, Outputs: cells(13), Gradients: []worker.Wanted{{Cell: 14, Trace: trace}}}

@@ -127,8 +127,14 @@ func (s *sheet) account(hasRoom bool) step.Account {
 	if s.isDue() || s.cut != nil {
 		queued++
 	}
+	begun := 0
+	for _, c := range s.cells {
+		if s.lacks(c) && (c.isBegun || (c.position > 0 && c.phase != idle)) {
+			begun++
+		}
+	}
 	return step.Account{
-		Queued: queued, Rejected: slices.Clip(s.rejected),
+		Queued: queued, Begun: begun, Rejected: slices.Clip(s.rejected),
 		Key: s.Key, Seat: s.Seat.Number, Granted: s.Granted,
 		Counted: slices.Clone(s.counted), Contributions: slices.Clip(s.contributions),
 		Yielded: slices.Clone(s.yielded), LeftOut: slices.Clone(s.leftOut),
