@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/peer/settings"
 	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/volunteer/sandbox"
 )
 
 type commands struct {
@@ -70,6 +71,7 @@ func newParser(ctx context.Context, flags *commands) *kong.Kong {
 }
 
 func main() {
+	sandbox.Enter()
 	hideSecrets()
 	endings := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup

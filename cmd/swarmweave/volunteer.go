@@ -18,6 +18,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/volunteer"
+	"github.com/commonweal/swarmweave/internal/volunteer/launcher"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -28,6 +29,7 @@ type volunteerCommand struct {
 	// Off by default, as no code may run unasked. Turn it on where there is no terminal (journal/212-published-code.md).
 	AcceptCode bool `help:"Run the code that this run publishes, now and later, without asking."`
 	codeFlags
+	sandboxFlags
 	// Off by default, as the run loses the machine outside them. Set them when its owner needs it at other times. The gain was
 	// not measured (journal/68-the-organisers-controls.md).
 	Hours volunteer.Hours `safeguard:"" placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
@@ -105,8 +107,11 @@ func (c volunteerCommand) chooseTrainer(ctx context.Context, v *volunteer.Volunt
 	if err != nil {
 		return err
 	}
-	if !c.AcceptCode {
-		published.Ask = c.ask
+	if published.Sandbox, published.Gap, err = c.sandbox(dir, published.Dir, config.Log); err != nil {
+		return err
+	}
+	if !c.AcceptCode || published.Gap != "" && c.Sandbox == wholeSandbox {
+		published.Ask = func(ctx context.Context, offer launcher.Offer) error { return c.ask(ctx, offer, published.Gap) }
 	}
 	v.Ask = func(ctx context.Context) error {
 		return peer.WithFolder(c.Dir, func() error { return published.Offer(ctx) })

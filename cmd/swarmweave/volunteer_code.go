@@ -58,15 +58,25 @@ func describe(code bundle.Code, digest string, trust identity.Trust) string {
 
 const consentNote = `Read it in %s
 
-The signature is that of the invite's run, whose organiser chose the name above. The code
-can do all that you can on this machine, and so can any that this run publishes later.
+The signature is that of the invite's run, whose organiser chose the name above.
+%s
+That holds for any code that this run publishes later, too.
 `
 
-func (c volunteerCommand) ask(ctx context.Context, offer launcher.Offer) error {
+const confinedNote = "The code can use your GPUs and your network, but none of your files that you have not allowed."
+
+func (c volunteerCommand) ask(ctx context.Context, offer launcher.Offer, gap string) error {
 	fmt.Fprint(os.Stderr, describe(offer.Code, offer.Digest, offer.Trust))
-	fmt.Fprintf(os.Stderr, consentNote, offer.Dir)
+	note, flags := confinedNote, "--accept-code"
+	if gap != "" {
+		note = "Take care: " + gap + "."
+	}
+	if gap != "" && c.Sandbox == wholeSandbox {
+		flags += " --sandbox=any"
+	}
+	fmt.Fprintf(os.Stderr, consentNote, offer.Dir, note)
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
-		return errors.New("nothing was run, as nobody can be asked here: to accept this run's code, give --accept-code")
+		return errors.New("nothing was run, as nobody can be asked here: to accept this run's code, give " + flags)
 	}
 	fmt.Fprint(os.Stderr, "Run it? [y/N] ")
 	answers := make(chan string, 1)

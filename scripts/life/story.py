@@ -97,6 +97,8 @@ class Life:
     def _volunteer(self, name: str, invite: str, **terms: Flag) -> Daemon:
         limits = dict.fromkeys(["up_limit_mbit", "down_limit_mbit"], self.size.link_mbit)
         flags: Json = {"name": name, "port": 0, "own_python": self.size.own_python, **limits, **terms}
+        if Path(self.size.model).is_dir():
+            flags["allow"] = self.size.model
         return self.run.start("volunteer", name, "--accept-code", "--no-ask-router", invite, **flags)
 
     def gather(self) -> None:

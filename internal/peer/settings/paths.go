@@ -23,7 +23,11 @@ func pathMapper(finish func(string) (string, error)) kong.MapperFunc {
 		if err == nil && path != "" {
 			path, err = finish(path)
 		}
-		target.SetString(path)
+		if target.Kind() == reflect.Slice { // the flag may be repeated
+			target.Set(reflect.Append(target, reflect.ValueOf(path)))
+		} else {
+			target.SetString(path)
+		}
 		return err
 	}
 }

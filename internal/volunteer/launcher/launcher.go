@@ -7,6 +7,8 @@
 //	env-HASH/       an environment, which all code with the same requirements shares
 //	library/        swarmweave's own Python package
 //	cache/          the scripts' to use
+//	home/           their home in the sandbox
+//	trainer-N/      what one of them there has for its peer's folder, and lent-N/ the files that it may read
 package launcher
 
 import (
@@ -26,6 +28,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/internal/volunteer/python"
+	"github.com/commonweal/swarmweave/internal/volunteer/sandbox"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -58,9 +61,12 @@ type Launcher struct {
 	Status func(ctx context.Context, dir string) (trainer.Status, error)
 	// OwnPython, unless it is empty, is the absolute path of an interpreter that has the packages already.
 	OwnPython string
-	Env       []string
-	Output    io.Writer
-	Log       *slog.Logger
+	// Sandbox confines the code and its installation, unless it is nil. Gap says what it cannot stop here.
+	Sandbox *sandbox.Sandbox
+	Gap     string
+	Env     []string
+	Output  io.Writer
+	Log     *slog.Logger
 
 	preparing sync.Mutex
 	trusting  sync.Mutex
@@ -85,7 +91,7 @@ func (l *Launcher) which(ctx context.Context) (*pb.WhichReply, error) {
 
 // lackOfCode ends only a volunteer that has never had any. A run that had some may have it again, and cannot call anybody back.
 func (l *Launcher) lackOfCode() error {
-	if l.isAccepted() {
+	if isGiven, _ := l.consentGiven(); isGiven {
 		return errNoCode
 	}
 	return volunteer.Fatal(errNoCode)
@@ -174,7 +180,7 @@ func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []stri
 		}
 		return err
 	}
-	script, err := l.scriptOf(ready, dir)
+	script, err := l.scriptOf(ready)
 	if err != nil {
 		return err
 	}
@@ -187,7 +193,7 @@ func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []stri
 	}()
 	go l.watchKey(running)
 	l.Log.Info("running the run's code", "code", short(digest), "by", ready.By)
-	return script.Run(running)
+	return l.run(running, script, ready, dir)
 }
 
 // awaitChange keeps the peer in the run for a while if other code is coming, as that begins only once peers have called.
@@ -222,22 +228,22 @@ func (l *Launcher) prepareAhead(ctx context.Context, digest string) {
 	}
 }
 
-func (l *Launcher) scriptOf(ready prepared, peerDir string) (script volunteer.Script, err error) {
-	programs := filepath.Dir(ready.interpreter)
+func (l *Launcher) scriptOf(ready prepared) (script volunteer.Script, err error) {
+	programs := filepath.Dir(ready.Interpreter)
 	script = volunteer.Script{Command: slices.Clone(ready.Command), Dir: ready.dir, Output: l.Output, Env: slices.Concat(l.Env, []string{
 		python.PathWith(programs), "PYTHONPATH=" + ready.library,
 		trainer.CodeVariable + "=" + ready.digest, "SWARMWEAVE_CACHE=" + filepath.Join(l.Dir, cacheFolder),
 	})}
 	switch program := script.Command[0]; {
 	case program == "python" || program == "python3":
-		script.Command[0] = ready.interpreter
+		script.Command[0] = ready.Interpreter
 	case program == "swarmweave-train": // the library is not installed, so its program is not either
-		script.Command = append([]string{ready.interpreter, "-m", "swarmweave.train"}, script.Command[1:]...)
+		script.Command = append([]string{ready.Interpreter, "-m", "swarmweave.train"}, script.Command[1:]...)
 	case filepath.Base(program) == program:
 		script.Command[0], err = python.LookPath(programs, program)
 	}
 	if err != nil {
 		return script, fmt.Errorf("cannot start the run's code (%w): tell its organiser", err)
 	}
-	return script.ForPeer(peerDir), nil
+	return script, nil
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bundle"
@@ -20,9 +19,8 @@ import (
 )
 
 const (
-	acceptedFile = "accepted"
-	cacheFolder  = "cache"
-	envPrefix    = "env-"
+	cacheFolder = "cache"
+	envPrefix   = "env-"
 )
 
 // An Offer is signed code that awaits the consent of the machine's owner, who can read it in Dir.
@@ -34,7 +32,8 @@ type Offer struct {
 
 type prepared struct {
 	bundle.Manifest
-	digest, dir, library, interpreter string
+	python.Environment
+	digest, dir, library string
 }
 
 func short(digest string) string { return fmt.Sprintf("%.12s", digest) }
@@ -55,10 +54,16 @@ func (l *Launcher) prepare(ctx context.Context, digest string) (ready prepared, 
 	go l.stopIfReplaced(ctx, digest, stop)
 	l.preparing.Lock()
 	defer l.preparing.Unlock()
-	if ready, err = l.offer(ctx, digest); err != nil || l.OwnPython != "" {
+	if ready, err = l.offer(ctx, digest); err != nil {
 		return ready, err
 	}
-	ready.interpreter, err = python.SetUp(ctx, filepath.Join(l.Dir, envName(ready.Manifest)), ready.dir, ready.Manifest, l.Env, l.Output)
+	switch ready.Interpreter = l.OwnPython; {
+	case l.OwnPython == "":
+		installer := python.Installer{Env: l.Env, Progress: l.Output, Sandbox: l.Sandbox}
+		ready.Environment, err = installer.SetUp(ctx, filepath.Join(l.Dir, envName(ready.Manifest)), ready.dir, ready.Manifest)
+	case l.Sandbox != nil:
+		ready.Environment, err = python.Own(ctx, l.OwnPython)
+	}
 	if errors.Is(err, python.ErrNoUV) {
 		return ready, volunteer.Fatal(err)
 	}
@@ -92,7 +97,7 @@ func (l *Launcher) offer(ctx context.Context, digest string) (ready prepared, er
 	if err != nil {
 		return ready, err
 	}
-	ready = prepared{Manifest: code.Manifest, digest: digest, dir: filepath.Join(l.Dir, short(digest)), interpreter: l.OwnPython}
+	ready = prepared{Manifest: code.Manifest, digest: digest, dir: filepath.Join(l.Dir, short(digest))}
 	ready.library, err = python.UnpackLibrary(filepath.Join(l.Dir, "library"))
 	if err := errors.Join(err, code.Unpack(ready.dir)); err != nil {
 		return ready, fmt.Errorf("cannot unpack the run's code in %s: %w", l.Dir, err)
@@ -139,21 +144,4 @@ func (l *Launcher) open(ctx context.Context, digest string) (bundle.Code, error)
 		return code, volunteer.Fatal(fmt.Errorf("%w. None of it was run. Tell the run's organiser. %s", err, newKeyAdvice))
 	}
 	return code, atomicfile.Write(l.bundlePath(digest), bytes.NewReader(signed))
-}
-
-func (l *Launcher) isAccepted() bool {
-	accepted, _ := os.ReadFile(filepath.Join(l.Dir, acceptedFile))
-	return string(accepted) == l.Run.Fingerprint()+"\n"
-}
-
-func (l *Launcher) consent(ctx context.Context, offer Offer) error {
-	if l.isAccepted() {
-		return nil
-	}
-	if l.Ask != nil {
-		if err := l.Ask(ctx, offer); err != nil {
-			return volunteer.Fatal(err)
-		}
-	}
-	return atomicfile.Write(filepath.Join(l.Dir, acceptedFile), strings.NewReader(l.Run.Fingerprint()+"\n"))
 }

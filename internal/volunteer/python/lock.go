@@ -53,7 +53,7 @@ func Lock(ctx context.Context, folder, version string, published map[string]bund
 	}
 	compile := func(env []string) (string, error) {
 		_ = os.Remove(locked) // uv would keep its pins
-		err := uv{folder, env, io.Discard}.run(ctx, append([]string{
+		err := uv{dir: folder, env: env, progress: io.Discard}.run(ctx, append([]string{
 			"pip", "compile", "--quiet", "--universal", "--generate-hashes", "--fork-strategy=requires-python", "--python-version=" + cmp.Or(version, Oldest),
 			"--no-header", "--no-annotate", "--emit-index-url", "--emit-find-links", "--excludes=" + excluded, "--output-file=" + locked,
 			requirementsFile, filepath.Join(scratch, "pyproject.toml"),

@@ -14,14 +14,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/commonweal/swarmweave"
 	"github.com/commonweal/swarmweave/internal/bundle"
-	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/volunteer"
+	"github.com/commonweal/swarmweave/internal/volunteer/sandbox"
 )
 
 // UnpackLibrary writes the binary's copy of the package into dir, and returns the entry for PYTHONPATH.
@@ -38,47 +37,6 @@ func UnpackLibrary(dir string) (string, error) {
 	return filepath.Join(dir, "python"), errors.Join(err, library.Unpack(dir))
 }
 
-// An environment is whole once it has this file, with its requirements.
-const installedFile = "installed.txt"
-
-// Remove deletes an environment, as far as it can. What is left does not pass for a whole one.
-func Remove(dir string) {
-	_ = os.Remove(filepath.Join(dir, installedFile))
-	_ = os.RemoveAll(dir)
-}
-
-// SetUp makes an environment in dir, unless a whole one is there, and returns its interpreter. Paths in the
-// requirements are read from codeDir.
-func SetUp(ctx context.Context, dir, codeDir string, of bundle.Manifest, env []string, progress io.Writer) (string, error) {
-	interpreter := filepath.Join(dir, "bin", "python")
-	if runtime.GOOS == "windows" {
-		interpreter = filepath.Join(dir, "Scripts", "python.exe")
-	}
-	wanted, installed := filepath.Join(dir, "wanted.txt"), filepath.Join(dir, installedFile)
-	if exists(installed) && exists(interpreter) && !hasLostPackages(ctx, interpreter) {
-		return interpreter, ctx.Err()
-	}
-	run := uv{codeDir, env, progress}.run
-	Remove(dir)
-	if err := run(ctx, "venv", "--quiet", "--no-project", "--python="+of.Python, dir); err != nil {
-		return "", err
-	}
-	if err := os.WriteFile(wanted, []byte(of.Requirements), 0o600); err != nil {
-		return "", err
-	}
-	if err := run(ctx, "pip", "sync", "--require-hashes", "--compile-bytecode", "--python="+interpreter, wanted); err != nil {
-		return "", err
-	}
-	return interpreter, atomicfile.Rename(wanted, installed)
-}
-
-// hasLostPackages is true once the system's Python, to which an environment's only links, has become another version.
-func hasLostPackages(ctx context.Context, interpreter string) bool {
-	const ask = "import glob, sysconfig; print(len(glob.glob('*.dist-info', root_dir=sysconfig.get_path('purelib'))))"
-	packages, _ := exec.CommandContext(ctx, interpreter, "-I", "-c", ask).Output() // no answer is no reason to delete them
-	return string(bytes.TrimSpace(packages)) == "0"
-}
-
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -91,6 +49,7 @@ type uv struct {
 	dir      string
 	env      []string
 	progress io.Writer
+	cell     *sandbox.Cell
 }
 
 // run looks beside the binary first. A wheel's install has uv and a Python there, whether or not it is on PATH.
@@ -101,13 +60,16 @@ func (u uv) run(ctx context.Context, arguments ...string) error {
 	if err != nil {
 		return ErrNoUV
 	}
+	if u.cell != nil {
+		u.cell.Read = append(u.cell.Read, program)
+	}
 	python, _ := filepath.EvalSymlinks(filepath.Join(filepath.Dir(self), "python3")) // uv passes over an environment's own
 	var said bytes.Buffer
 	script := volunteer.Script{
 		Command: append([]string{program}, arguments...), Dir: u.dir,
 		Env: append(slices.Clip(u.env), PathWith(filepath.Dir(cmp.Or(python, self)))), Output: io.MultiWriter(&said, u.progress),
 	}
-	if err := script.Run(ctx); err != nil {
+	if err := u.cell.Run(ctx, script); err != nil {
 		const lastWordsBytes = 1000
 		return fmt.Errorf("uv failed (%w): %s", err, strings.TrimSpace(said.String()[max(0, said.Len()-lastWordsBytes):]))
 	}
