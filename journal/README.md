@@ -300,3 +300,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Coding on all cores, outside the lock](641-coding-on-all-cores.md)
 - [Judging the new step](670-judging-the-new-step.md)
 - [A sandbox for published code](625-a-sandbox.md)
+- [The station around the worker](650-the-station-around-the-worker.md)

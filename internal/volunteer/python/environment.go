@@ -40,7 +40,7 @@ func Own(ctx context.Context, interpreter string) (Environment, error) {
 	said, err := ask.Output()
 	paths := strings.Split(string(said), "\n")
 	if err != nil || len(paths) < 2 {
-		return Environment{}, fmt.Errorf("%s does not answer as a Python does (%v): check --own-python", interpreter, err)
+		return Environment{}, fmt.Errorf("%s does not answer as a Python does (%w): check --own-python", interpreter, cmp.Or(err, io.EOF))
 	}
 	return Environment{interpreter, slices.Concat(sandbox.OfPython(paths[0]), sandbox.OfPython(paths[1]), paths[2:], []string{interpreter})}, nil
 }

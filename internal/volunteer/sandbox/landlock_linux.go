@@ -57,7 +57,7 @@ func become(policy Policy, command []string) error {
 	}
 	// In one layer, as a second would forbid all renaming between folders. The network stays open.
 	const allFiles, allScopes = landlocksys.AccessFSResolveUnix<<1 - 1, landlocksys.ScopeAbstractUnixSocket | landlocksys.ScopeSignal
-	if err := landlock.MustConfig(landlock.AccessFSSet(allFiles), landlock.ScopedSet(allScopes)).BestEffort().Restrict(rules...); err != nil {
+	if err := (landlock.Config{HandledAccessFS: allFiles, Scoped: allScopes}).BestEffort().Restrict(rules...); err != nil {
 		return err
 	}
 	// Root keeps no capability, and no program that it starts gets one back.
