@@ -66,11 +66,11 @@ var plantedRepairBugs = map[Promise][]plantedBug{
 		{"a dead worker's microbatches are not dealt again", []edit{
 			{"../step/repair.go", "vacant.AddAll(seat.holds)\n", "return r, abortf(NoWorker, stage, \"a worker has died\")\n"},
 		}},
+	},
+	nobodyLeft: {
 		{"the round takes no second hand-in", []edit{
 			{inConductor + "contributions.go", "(is[0].Seat == was[0].Seat && len(is) > len(was))", "false"},
 		}},
-	},
-	nobodyLeft: {
 		{"a heartbeat is not heard", []edit{
 			{inStation + "trainer.go", "s.trainer.hear()\n}", "}"},
 		}},

@@ -71,7 +71,6 @@ type judge struct {
 	rotted       map[*file]bool
 	origins      map[handInKey]origin
 	finished     map[pass]bool
-	firstTasks   map[*peer]firstTask
 	summoned     map[summons]bool
 	woken        map[stepKey][]uint64
 	silences     map[[2]uint64]silence  // by peer and step
@@ -120,7 +119,7 @@ func newJudge(w *world) judge {
 		sentParts: map[sentPart][]uint64{}, firstEpochs: map[uint64]uint64{},
 		rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{heldAt: map[heldKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
-		origins:    map[handInKey]origin{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
+		origins:    map[handInKey]origin{}, finished: map[pass]bool{},
 		unreached: map[uint32][]span{}, endedIn: map[stepKey]uint64{}, logbook: logbook{tries: map[uint64]*try{}},
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]float64{},

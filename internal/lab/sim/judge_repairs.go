@@ -86,6 +86,7 @@ func (j *judge) entered(e *pb.Entry, receipts []*pb.Receipt) {
 			for stage := range w.settings.Stages {
 				delete(j.clocks, stepKey{stage, r.Key.Step})
 			}
+			j.checkPlanOf(r.Key.Step)
 		}
 		t := j.tries[r.Key.Step]
 		if t == nil || t.key.Entry != r.Key.Entry {
@@ -102,6 +103,14 @@ func (j *judge) entered(e *pb.Entry, receipts []*pb.Receipt) {
 			w.tally.Fences[fence.Fault]++
 			j.checkFence(t, seat, fence.Fault)
 		}
+	}
+}
+
+// checkPlanOf holds that an open step is under the plan in force, after each write. Trainers would only compute it again, so no
+// other rule need notice.
+func (j *judge) checkPlanOf(step uint64) {
+	if inForce := j.w.ledger.planFor(step).GetVersion(); j.isOpen(step) && j.tries[step].key.Plan != inForce {
+		j.violate(plansInOrder, "step %d is open under plan %d, and plan %d is in force", step, j.tries[step].key.Plan, inForce)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -64,30 +63,7 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) dr
 	if at.microbatch >= uint64(j.w.settings.Pipeline.Microbatches) {
 		j.violate(countedOnce, "%s is given microbatch %d, which is not one of step %d", p.name, at.microbatch, at.step)
 	}
-	if first := j.firstTasks[p]; first.step < at.step || (first.step == at.step && (first.plan != at.plan || first.ahead != at.ahead)) {
-		j.firstTasks[p] = firstTask{at.plan, at.step, at.ahead, j.w.now}
-	}
 	return drawn
-}
-
-// A firstTask is when a peer, in one life, began on the microbatches of its latest step.
-type firstTask struct {
-	plan, step uint64
-	ahead      bool
-	at         time.Duration
-}
-
-// proposed holds that a new conductor's plan spares a step that a running peer had begun before the takeover.
-// That peer could tell it so. Trainers would only do the step again, so no other rule need notice.
-func (j *judge) proposed(t *term, plan *pb.Plan) {
-	inForce := j.w.ledger.planFor(plan.FirstStep).GetVersion()
-	for _, m := range j.w.machines {
-		first, began := j.firstTasks[m.peer]
-		isVoid := first.ahead && j.w.ledger.receipt(0, first.step-1).GetAborted() != "" // no plan could have spared it
-		if began && !isVoid && first.at < t.electedAt && first.plan == inForce && first.step == plan.FirstStep {
-			j.violate(plansInOrder, "plan %d takes over step %d, whose microbatches %s had begun", plan.Version, plan.FirstStep, m.peer.name)
-		}
-	}
 }
 
 // An origin is a hand-in, with the calls in which it was computed. In a pipeline each of them is one contribution.

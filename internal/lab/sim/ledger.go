@@ -142,6 +142,8 @@ func (l *ledger) storePlan(plan *pb.Plan) {
 	}
 	l.plans = append(l.plans, plan)
 	l.checkSooner(plan)
+	l.judge.checkPlanOf(l.openStep(0))
+	l.judge.checkPlanOf(l.openStep(0) + 1)
 	l.tally.Plans++
 	l.judge.notePlan(plan)
 	l.strikeAt(storingPlan)

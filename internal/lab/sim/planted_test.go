@@ -153,7 +153,7 @@ var plantedTrainingBugs = []plantedBug{
 	}},
 	{"a station keeps to a plan that its peer has left", []edit{
 		{inStation + "station.go", " || (schedule != nil && a.Key.Plan < schedule.Plan)", " || (schedule != nil && false)"},
-		{inStation + "desk.go", " && key.Plan == schedule.Plan:", ":"},
+		{inStation + "desk.go", "case !d.station.worker.Works(d.key, d.seat):", "case false:"},
 	}},
 	{"a plan takes over a step whose microbatches have begun", []edit{
 		{"../coordinator/conductor/plans.go", "max(s.step, s.firstUnpiped())", "s.step"},

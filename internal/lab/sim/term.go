@@ -236,7 +236,6 @@ func (t *term) plan() {
 			w.idleByChance(plan)
 		}
 		w.say(t.name, "writes plan %d", plan.Version)
-		w.judge.proposed(t, plan)
 		w.imprint(plan)
 		written := proto.CloneOf(plan)
 		w.ledger.write(t, w.dice, func() { w.ledger.storePlan(written) }, func() {
