@@ -214,13 +214,16 @@ var plantedPeerTrainingBugs = []plantedBug{
 	{"a peer keeps to its old plan", []edit{
 		{"../peer/core/orders.go", "if schedule == nil {", "if schedule == nil || (previous != nil && schedule.Plan > previous.Plan) {"},
 	}},
-	{"a stale hand-in is taken", []edit{
-		{"../peer/core/contribute.go", "isBound = c.held.Bind(now, c.Trainer)", "c.held.NoteTrainer(now, c.Trainer)"},
-		{"../peer/core/contribute.go", " || !c.held.IsStale(at) {", " || !c.held.IsStale(at) || true {"},
-	}},
 	{"a trainer that hands in once does not wait for the microbatches", []edit{
 		{inStation + "desk.go", "s.worker.Once, s.trainer.isIdle = !sitter.Contributes, false", "s.trainer.isIdle = false"},
 		{"../peer/core/tasks.go", "case c.sitting.IsOver():", "case c.sitting.IsOver() || c.unanswered == 0 && !c.Contributes:"},
+	}},
+}
+
+var plantedTieBugs = []plantedBug{
+	{"a stale hand-in is taken", []edit{
+		{"../peer/core/contribute.go", "isBound = c.held.Bind(now, c.Trainer)", "c.held.NoteTrainer(now, c.Trainer)"},
+		{"../peer/core/contribute.go", " || !c.held.IsStale(at) {", " || !c.held.IsStale(at) || true {"},
 	}},
 }
 
@@ -234,6 +237,7 @@ func TestPlantedPeerBugs(t *testing.T) {
 	t.Parallel()
 	plantAll(t, plantedPeerBugs, Averaging, "^TestSeeds$")
 	plantAll(t, plantedPeerTrainingBugs, Training, "^TestTrainingSeeds$")
+	plantAll(t, plantedTieBugs, Ties, "^TestTieSeeds$")
 	plantAll(t, plantedPartingBugs, Archiving, "^TestArchiveSeeds$")
 }
 
