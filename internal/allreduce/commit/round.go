@@ -136,6 +136,9 @@ func (p Peer) Disputes() int { return p.round.peers[p.index].disputes }
 // Contradicts reports whether it has disputed the attempt that is being given up, by its own fault or by an owner's.
 func (p Peer) Contradicts() bool { return p.round.peers[p.index].contradicts }
 
+// IsRejected reports whether a finding keeps it out for the rest of the round.
+func (p Peer) IsRejected() bool { return p.round.peers[p.index].rejected }
+
 // Served reports whether it has been an owner in this attempt.
 func (p Peer) Served() bool { return p.round.peers[p.index].served }
 

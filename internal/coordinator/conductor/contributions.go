@@ -196,7 +196,7 @@ func (s *stage) roundNews() step.Round {
 
 // mayContribute is false if the open round would not take a further contribution of the seat, or would lose an earlier one by that.
 func (s *stage) mayContribute(_ time.Time, seat *seat) bool {
-	isBarred := seat.isOutFor(pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF) || seat.rejected != nil || seat.cutOff != nil
+	isBarred := seat.isOutFor(pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF) || seat.IsRejected() || seat.rejected != nil || seat.cutOff != nil
 	hasRestarted := seat.isCounted() && seat.last.GetLife() != 0 && !seat.sendsNamed()
 	return !isBarred && !hasRestarted
 }

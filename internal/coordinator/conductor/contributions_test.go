@@ -172,3 +172,20 @@ func TestANewLeaderLetsInAPeerWhoseTrainerHasComeAndNeedNotHandIn(t *testing.T) 
 		t.Errorf("the receipt is %v", s.outcome)
 	}
 }
+
+func TestAWorkerWhoseInputHasChangedIsNotSeatedAgainInVain(t *testing.T) {
+	s := newSwiftScript(t, 1)
+	s.peers[0].edit = func(r *pb.Report) {
+		if s.seats[0].isCounted() && r.HandIn != nil {
+			r.HandIn.Refused = "the input changed"
+		}
+	}
+	s.beginStep()
+	began := s.now
+	if s.receipts == nil {
+		s.finishStep()
+	}
+	if r := s.receipts[0]; r.Aborted == "" || len(r.Repairs) > 1 || s.now.Sub(began) > time.Second {
+		t.Errorf("after %v the receipt is %v", s.now.Sub(began), r)
+	}
+}
