@@ -2,7 +2,7 @@
 
 ## The problem
 
-Four members on loopback averaged 650 MB at 1 Gbit/s with `--noise 0.05` in 3.8 to 4.6 s on a quiet machine, and in 5 to 6 on a busy one. Their links need 1.0 s: each sends 93 MB at 3.06 bits a value.
+Four members on loopback averaged 650 MB at 1 Gbit/s with `--noise 0.05` in 3.5 s on a quiet machine, and in 5 to 6 on a busy one. Their links need 1.0 s: each sends 93 MB at 3.06 bits a value.
 A peer spent about 4 core-seconds on such a round, 70% of it in one goroutine under its lock. The scaled scenarios hide that.
 
 **The roofline** is the links' 1.0 s, and then the decoding into the trainer's file, which waits for the commit: 0.5 core-seconds. With eight cores that is about 1.1 s.
@@ -23,16 +23,24 @@ To code that once would save a twentieth of the processor time, and was left. Fi
 
 ## What it gains
 
-Three runs each, in turn, on 32 cores for all four peers. Each figure is the mean of five rounds, from the call to its reply.
+Three runs each, in turn, on 32 cores for all four peers. A figure is the mean of five rounds, or a sole owner's third, from the call to its reply.
 
-| | Runs, s | Core-seconds a peer | Peak memory |
-| --- | --- | --- | --- |
-| Before | 3.80, 4.59, 4.47 | 3.9 to 4.6 | 215 MB |
-| With jobs | 2.22, 2.14, 1.98 | 5.5 to 5.8 | 250 MB |
+| 650 MB, coded | Before, s | With jobs, s | The links need | Core-seconds of an owner |
+| --- | --- | --- | --- | --- |
+| Each owns a quarter | 3.53, 3.34, 3.55 | **1.18, 1.17, 1.17** | 1.0 | 3.7 before, 5.0 with jobs |
+| One owns all | 6.95, 6.88, 7.07 | **1.97, 1.99, 2.06** | 1.8 | 7.4 and 10.5 |
+| A quarter each, while the host's cores were taken by others | 3.80, 4.59, 4.47 | 2.22, 2.14, 1.98 | 1.0 | 4.6 and 5.6 |
 
-**The bar of 2 s is missed by these runs**, whose host was shared: the new build's cores waited 110 to 190 s for it in runs of 35 s. Single rounds took 1.6 to 2.8 s.
+In the last row, which came first, the new build's cores waited 110 to 190 s for the host in runs of 35 s. Peak memory rose from 215 to 250 MB.
 
 Four fifths of the processor time are now in the coder itself, and under a tenth under the lock. A profile shows little scheduling, so the added core-seconds are probably those of busy cores that share their caches.
 A result is still decoded twice for a trainer that names its output: once for its norm, before the commit, and once after. That is a tenth of the time.
 
-A peer borrows up to eight cores while jobs keep coming, where it borrowed four for a pass over a vector. The two were not timed apart.
+A peer borrows up to eight cores, where it borrowed four, and the two changes were not timed apart. The timed build also read and copied plain vectors on eight.
+Plain rounds of 160 MB then took 1.39, 1.24 and 1.26 s against 2.15, 1.22 and 1.23, and a tenth more processor time, so those passes are back on four. That was not timed again.
+The simulator's plain and coded rounds have the same fingerprints as before, in 75 runs.
+
+## Slices still follow links alone
+
+To tell the planner what each peer can reduce was not built. By the coder's times, an owner of many members needs 12 ns for each byte of 3-bit parts, so one core keeps up with 0.7 Gbit/s.
+The processor then sets the pace only with fewer than two cores for each Gbit/s, or about four at 1 bit a value. Such an owner loses its slices once it holds its members up, but only for that round.

@@ -90,4 +90,10 @@ func (l Layout) Length(chunk int) int { return l.Start(chunk+1) - l.Start(chunk)
 func (l Layout) Size(chunk int) int { return int(l.bytes(l.Length(chunk))) }
 
 // workers is how many cores a pass over the vector should take. It leaves one for the frames that come and go meanwhile.
-func (l Layout) workers() int { return max(1, min(runtime.GOMAXPROCS(0)-1, 16, 1+l.Chunks()/256)) }
+func (l Layout) workers() int {
+	most := 16
+	if l.IsPlain() {
+		most = 4 // it is mostly copying, for which more cores gained nothing
+	}
+	return max(1, min(runtime.GOMAXPROCS(0)-1, most, 1+l.Chunks()/256))
+}
