@@ -54,4 +54,4 @@ A and C then wait, rightly. In the first history nothing was lost, and without s
 
 So a step is decided again only if all its coordinators' disks go back, or are vouched for wrongly, and no archive saw it, and over half of the old voters return and saw nothing. The run stops when the first witness returns.
 
-[A second reader](603-attacking-the-arguments.md#two-bad-disks) found that both arguments hold, and that the first does not cover receipts which a witness still has.
+[A second reader](603-attacking-the-arguments.md#two-bad-disks) found that both arguments hold, and that the first does not cover receipts which a witness still has. [Those now come back](690-witnesses-give-back.md).

@@ -301,3 +301,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Judging the new step](670-judging-the-new-step.md)
 - [A sandbox for published code](625-a-sandbox.md)
 - [The station around the worker](650-the-station-around-the-worker.md)
+- [Resizing a live run](691-resizing.md)
+- [Nobody at the controls](692-nobody-at-the-controls.md)
+- [Protocol levels](693-protocol-levels.md)

@@ -53,6 +53,7 @@ type commands struct {
 	Rewind        rewindCommand        `cmd:"" help:"Show what going back to a checkpoint would give up, and with --yes go back."`
 	Revoke        revokeCommand        `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
 	Reinstate     reinstateCommand     `cmd:"" help:"Let a peer back in that was suspended for its conduct."`
+	Resize        resizeCommand        `cmd:"" help:"Give a run more coordinators, or fewer, while it goes on."`
 	Retire        retireCommand        `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup        backupCommand        `cmd:"" help:"Save a run's ledger and keys to a file."`
 	Recover       recoverCommand       `cmd:"" help:"Take back from the peers and archives what an out-of-date ledger has lost."`

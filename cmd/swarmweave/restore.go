@@ -16,7 +16,7 @@ type restoreCommand struct {
 	File         string `arg:"" type:"path" help:"A backup."`
 	Dir          string `required:"" type:"path" help:"A new folder for the run's first coordinator."`
 	Address      string `required:"" placeholder:"HOST:PORT" help:"Where others reach it. Keep an old address, and old invites still work."`
-	Coordinators uint32 `help:"How many the run will have. It begins once all of 3, or 4 of 5, have joined. With 1, no other can ever join. The default is the backup's number, or 1 for a trial."`
+	Coordinators uint32 `help:"How many the run will have. It begins once all of 3, or 4 of 5, have joined. The default is the backup's number, or 1 for a trial."`
 	// Off by default, as the run's peers and archive cannot follow a ledger under a new key. Turn it on to try a backup while
 	// the run is live, which a real restore could stop. The gain was not measured
 	// (journal/bugs/a-trial-passes-for-a-restore.md).

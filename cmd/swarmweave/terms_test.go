@@ -40,7 +40,7 @@ func TestATrialGoesIntoProductionAndARestoreKeepsThat(t *testing.T) {
 	eventuallyPrints(t, dir, "is a trial", "status", "--dir=run")
 	testkit.Must(swarmweave(t, dir, "backup", "--dir=run", "trial.zip"))
 	wantAdvice(t, dir, "receipts rest on its machine", "add --coordinators 1", "set", "--dir=run", "--production")
-	wantAdvice(t, dir, "--coordinators 1", "swarmweave restore", "set", "--dir=run", "--production", "--coordinators=3")
+	wantAdvice(t, dir, "--coordinators 1", "swarmweave resize 3", "set", "--dir=run", "--production", "--coordinators=3")
 	wantAdvice(t, dir, "--coordinators", "goes with --production", "set", "--dir=run", "--deadline=1m", "--coordinators=1")
 	testkit.Check(t, os.WriteFile(filepath.Join(dir, "init.yaml"), []byte("coordinators: 1"), 0o600))
 	testkit.Must(swarmweave(t, dir, "set", "--dir=run", "--deadline=1m", "--config=init.yaml"))

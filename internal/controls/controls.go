@@ -43,6 +43,9 @@ type Change struct {
 	Objection *pb.Verdict `json:"-"`
 	// Harm is the guard's finding, and does so too.
 	Harm *pb.Harm `json:"-"`
+	// Level and LeastLevel are the leader's, and only rise.
+	Level      uint32 `json:"-"`
+	LeastLevel uint32 `json:"-"`
 	// BackedUp has, by stage, its last step before a backup was made and its last step after.
 	BackedUp map[uint32][2]uint64 `json:"backed_up,omitempty"`
 	// BackingUp reserves the steps between which a backup that is about to be made will end. Releases takes that back.
@@ -93,6 +96,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	next.Version, next.Waivers = next.Version+1, nil
 	c.changeSettings(next)
 	c.changeEdition(next)
+	next.Level, next.LeastLevel = max(next.Level, c.Level), max(next.LeastLevel, c.LeastLevel)
 	if c.State != nil {
 		next.State = *c.State
 	}
@@ -126,7 +130,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	if c.Harm.GetStep() > next.Harm.GetStep() {
 		next.Harm, next.IsHarmUnanswered, next.State = c.Harm, true, cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Harm != nil || c.Begins != nil {
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Harm != nil || c.Begins != nil || c.Level+c.LeastLevel > 0 {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	} else if len(c.Withdraws) > 0 {
 		next.Waivers = slices.DeleteFunc(slices.Clone(old.GetWaivers()), c.withdraws)

@@ -23,7 +23,7 @@ func IsProduction(run *pb.Settings, controls *pb.Controls) bool {
 const LoneCoordinator = "With one coordinator, receipts rest on its machine: if its disk is lost or goes back, so do the steps since the last backup."
 
 // MoreCoordinators says how a run gets them.
-const MoreCoordinators = "For three, stop the coordinator, and run `swarmweave backup` and `swarmweave restore --yes --production --coordinators 3 --keep-invites`."
+const MoreCoordinators = "For three, run `swarmweave resize 3`."
 
 // fitTerms lets a run go into production with one coordinator only if the organiser names that number.
 func (c Change) fitTerms(run *pb.Settings) error {
@@ -31,8 +31,7 @@ func (c Change) fitTerms(run *pb.Settings) error {
 	case c.Coordinators != nil && c.Terms == nil:
 		return errors.New("--coordinators goes with --production")
 	case c.Coordinators != nil && *c.Coordinators != has:
-		return fmt.Errorf("the run was made with --coordinators %d: to change that, stop it, and run `swarmweave backup` and `swarmweave restore --yes --production --coordinators %d --keep-invites`",
-			has, *c.Coordinators)
+		return fmt.Errorf("the run has --coordinators %d: to change that, run `swarmweave resize %d`", has, *c.Coordinators)
 	case c.Terms != nil && c.Coordinators == nil && has == 1:
 		return fmt.Errorf("nothing was set. %s %s To keep to one, add --coordinators 1", LoneCoordinator, MoreCoordinators)
 	}

@@ -52,6 +52,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	routes.Handle("GET "+CheckpointsPath, c.unlessOld(asJSON(c.checkpoints)))
 	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
 	routes.HandleFunc("POST "+RecoverPath, c.serveRecovery)
+	routes.HandleFunc("POST "+ResizePath, c.serveResize)
 	c.mountCode(routes)
 	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}

@@ -93,7 +93,7 @@ func (c *Coordinator) vet(ctx context.Context, change controls.Change) error {
 	if controls.CheckVersion(change.After(nil), release.Version) != nil {
 		return fmt.Errorf("--least-version is newer than this coordinator, which is %s: upgrade the coordinators first", release.Version)
 	}
-	return change.Fit(c.ledger.Settings(), c.controls(ctx))
+	return change.Fit(c.resizedSettings(ctx), c.controls(ctx))
 }
 
 // controls returns the organiser's latest, or nil if the ledger cannot be read just now.

@@ -72,11 +72,12 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
 		if err == nil {
-			if err = serveEachEra(ctx, l, config, clock); errors.Is(err, ledger.ErrDamaged) || isClosed(l.Done()) {
+			err = serveEachEra(ctx, l, config, clock)
+			config = withoutWord(config)
+			if config.Continues = errors.Is(err, ledger.ErrRegroups); config.Continues || errors.Is(err, ledger.ErrDamaged) || isClosed(l.Done()) {
 				err = nil // opening it again mends that
 			}
 			l.Close()
-			config = withoutWord(config)
 		}
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			if time.Since(warnedAt) > time.Minute {
@@ -124,6 +125,9 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c.unpacking, c.scribe.Authority = make(chan struct{}, 1), c.authority
 	c.refusals.Interval = time.Minute
 	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
+	if err := c.checkOwnLevel(ctx); err != nil {
+		return err
+	}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
@@ -157,7 +161,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	defer close(served)
 	go c.watchForStalls(served) // stopping can get stuck too
 
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	if !ledger.IsLoopback(l.Address()) {
 		c.computer = computer.This(credentials.Run())
 	}
@@ -181,6 +185,8 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c.running.Go(func() {
 		c.callTheRoll(ctx)
 		c.noteRollCall(ctx)
+		c.running.Go(func() { stop(c.tendCouncil(ctx)) })
+		c.running.Go(func() { c.tendLevel(ctx) })
 		c.awaitValues(ctx)
 		w.followSettings()
 		c.leadWhenElected(ctx)
@@ -191,9 +197,12 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	case <-ctx.Done():
 	case <-l.Done():
 	}
-	stop()
+	stop(nil)
 	server.Stop()
 	c.running.Wait()
 	c.relay.close()
+	if why := context.Cause(ctx); errors.Is(why, ledger.ErrRegroups) {
+		return why
+	}
 	return nil
 }

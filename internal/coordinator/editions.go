@@ -160,5 +160,5 @@ func (c *Coordinator) beginEdition(t *term) {
 func (c *Coordinator) noteControls(latest *pb.Controls) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.told = &pb.Controls{Version: latest.Version, Edition: latest.Edition, Coming: latest.Coming, LeastVersion: latest.LeastVersion}
+	c.told = &pb.Controls{Version: latest.Version, Edition: latest.Edition, Coming: latest.Coming, LeastVersion: latest.LeastVersion, LeastLevel: latest.LeastLevel}
 }

@@ -12,12 +12,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const (
 	// The headers with which a coordinator says for whom it attends.
-	peerIDHeader   = "swarmweave-peer"
-	peerNameHeader = "swarmweave-name-bin"
+	peerIDHeader    = "swarmweave-peer"
+	peerNameHeader  = "swarmweave-name-bin"
+	peerLevelHeader = "swarmweave-peer-level"
 	// A forwarding ends when the peer has stopped using it.
 	forwardingIdle = 3 * time.Second
 	// When a leader is new or slow, every peer reports to every coordinator. To relay them all would multiply
@@ -109,7 +111,8 @@ func (c *Coordinator) forward(ctx context.Context, s *session, f *forwarding, re
 
 // onBehalf names the session's peer in a call to the leader.
 func (s *session) onBehalf(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, peerIDHeader, identity.FormatID(s.id), peerNameHeader, s.name)
+	return metadata.AppendToOutgoingContext(ctx, peerIDHeader, identity.FormatID(s.id), peerNameHeader, s.name,
+		peerLevelHeader, wire.Versions{Oldest: s.level, Newest: s.level}.String())
 }
 
 // carry moves reports one way and orders the other until something fails. The next report tries again.

@@ -161,7 +161,7 @@ func isClosed(channel <-chan struct{}) bool {
 func (c *Coordinator) speaksFor(config ledger.Config, lastEpoch uint64) []string {
 	isJustRestored := lastEpoch == c.credence.record.Load().GetPardonedBelow()
 	switch {
-	case config.Force || config.UpToDate:
+	case config.Force || config.UpToDate || config.Continues:
 		return c.ledger.Coordinators()
 	case (c.memo.isWhole || isJustRestored) && !c.ledger.IsStale(): // Otherwise another machine may have had its address.
 		c.beginMemo()
@@ -185,7 +185,7 @@ func (c *Coordinator) isBorneOutByAll() bool {
 		!slices.ContainsFunc(c.ledger.Coordinators(), func(address string) bool { return !slices.Contains(record.GetBorneOutBy(), address) })
 }
 
-// openRollCall ends it at once if the organiser has given up whatever the ledger lacks.
+// openRollCall ends it at once if the organiser has given up whatever the ledger lacks, or this process has just held one.
 func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledger.Config) error {
 	lastEpoch, err := c.ledger.LastEpoch(ctx)
 	if err != nil {
@@ -197,7 +197,7 @@ func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledge
 		return err
 	}
 	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
-	if config.Force {
+	if config.Force || config.Continues {
 		c.adoptLedger()
 		r.end()
 		close(r.overdue)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // A session is one peer's stream to this coordinator.
@@ -24,6 +27,7 @@ type session struct {
 	name    string
 	ticket  uint64
 	serial  uint64
+	level   int  // the newest version of the protocol that the peer speaks
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
@@ -48,13 +52,19 @@ func (c *Coordinator) newSession(ctx context.Context) (*session, error) {
 		return nil, err
 	}
 	s := &session{id: who.ID, name: who.Name, ticket: who.Ticket, serial: who.Serial, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
+	spoken := metadata.ValueFromIncomingContext(ctx, "user-agent")
 	if s.relayed {
+		spoken = metadata.ValueFromIncomingContext(ctx, peerLevelHeader)
 		ids, names := metadata.ValueFromIncomingContext(ctx, peerIDHeader), metadata.ValueFromIncomingContext(ctx, peerNameHeader)
 		if len(ids) != 1 || len(names) != 1 {
 			return nil, status.Error(codes.InvalidArgument, "a relay must name its peer")
 		}
 		s.name = names[0]
 		s.id, err = strconv.ParseUint(ids[0], 16, 64)
+	}
+	s.level = wire.ParseVersions(strings.Join(spoken, "")).Newest
+	if refusal := controls.CheckLevel(c.toldControls(), s.level); refusal != nil && err == nil {
+		err = status.Error(codes.FailedPrecondition, refusal.Error())
 	}
 	return s, err
 }

@@ -216,7 +216,7 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
-	overview.Terms = observe.DescribeTerms(w.ledger.Settings(), w.controls(context.Background()))
+	overview.Terms = observe.DescribeTerms(w.resizedSettings(context.Background()), w.controls(context.Background()))
 	if w.signsCode.Load() {
 		overview.Terms = overview.Terms.WithSharedKey()
 	}
@@ -237,6 +237,11 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	if why := cmp.Or(w.outOfDate(), w.rollCall.whyWaiting()); why != "" {
 		overview.Health = observe.Health{Verdict: observe.Stalled, Concerns: []string{why}}
 	}
+	overview.Health = overview.Health.WithCouncil(w.council(context.Background()), w.ledger.Voters())
+	for address, condition := range w.ledger.Conditions() {
+		overview.Health = overview.Health.WithDisk(address, condition.FillsIn)
+	}
+	overview.Health = overview.Health.WithLaggards(w.census(w.controls(context.Background()), nil).Laggards())
 	if invites := w.invites.Load(); invites != nil {
 		overview.Health = overview.Health.WithInvites(time.Now(), *invites)
 	}

@@ -29,7 +29,7 @@ func wordOf(config ledger.Config) string {
 }
 
 func withoutWord(config ledger.Config) ledger.Config {
-	config.Force, config.Recover, config.UpToDate = false, false, false
+	config.Force, config.Recover, config.UpToDate, config.Continues = false, false, false, false
 	return config
 }
 

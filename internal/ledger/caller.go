@@ -66,6 +66,7 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 // refusals are the errors that a caller can tell apart, by their HTTP status.
 var refusals = map[int]error{
 	http.StatusForbidden: errMadeForOne, http.StatusGatewayTimeout: errProposed, http.StatusGone: errNoSuchMember, http.StatusConflict: errStays,
+	http.StatusUnauthorized: errDismissed,
 }
 
 // A refusal is another coordinator's error, in its own words.

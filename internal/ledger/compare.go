@@ -36,6 +36,8 @@ type report struct {
 	Cluster      clusterID
 	// Copied means that its files are not those that it last ran on.
 	Copied bool `json:",omitempty"`
+	// Remembered means that its machine's memory shows the log to be as it last ran: see memory.go.
+	Remembered bool `json:",omitempty"`
 }
 
 // addresses are those of all who may vote.
@@ -84,7 +86,8 @@ const (
 // compareLogs decides, when nobody leads, whether own's member may start. The error says what it waits for.
 //
 // A disk cannot prove that it is fresh. But whatever was confirmed is on a majority of disks, so among enough logs to
-// meet every majority twice, the one that ends last holds it all, even if one disk has been rolled back.
+// meet every majority twice, the one that ends last holds it all, even if one disk has been rolled back. Once is enough
+// for logs that memory bears out.
 func compareLogs(own report, others []report, given word) (resumption, error) {
 	start := resumption{best: own}
 	reports := map[string]report{}
@@ -105,7 +108,7 @@ func compareLogs(own report, others []report, given word) (resumption, error) {
 
 	// While a change of voters is unconfirmed, the former ones may have gone on without this log.
 	for _, voters := range []map[string]types.ID{start.best.Voters, start.best.FormerVoters} {
-		if err := checkEnough(voters, reports, given); len(voters) > 0 && err != nil {
+		if err := checkEnough(voters, start.best.Cluster, reports, given); len(voters) > 0 && err != nil {
 			return resumption{}, err
 		}
 	}
@@ -113,16 +116,19 @@ func compareLogs(own report, others []report, given word) (resumption, error) {
 	return start, nil
 }
 
-// checkEnough is nil if the reports meet every majority of the voters twice.
-func checkEnough(voters map[string]types.ID, reports map[string]report, given word) error {
+// checkEnough is nil if the reports meet every majority of the voters twice, or once with logs that are remembered.
+func checkEnough(voters map[string]types.ID, cluster clusterID, reports map[string]report, given word) error {
 	var intact, exposed int // A disk is exposed as empty, damaged or old if it does not know its own identity, or is a copy.
+	var remembered int
 	var silent []string
 	for address, member := range voters {
 		switch r, answered := reports[address]; {
 		case !answered:
 			silent = append(silent, address)
 		case r.Member == member && (!r.Copied || given == vouched):
-			intact++
+			if intact++; r.Remembered && r.Cluster == cluster { // A founder's first disk runs under another.
+				remembered++
+			}
 		default:
 			exposed++
 		}
@@ -135,7 +141,7 @@ func checkEnough(voters map[string]types.ID, reports map[string]report, given wo
 	case intact+exposed < majority:
 		return fmt.Errorf("only %d of %d coordinators answer: start %v; if they are gone for good, make a "+
 			"backup from the newest folder and restore it", intact+exposed, count, silent)
-	case given == forced || given == vouched && intact >= majority || intact+min(exposed, 1) >= enough:
+	case given == forced || given == vouched && intact >= majority || remembered >= majority || intact+min(exposed, 1) >= enough:
 		return nil
 	case len(silent) == 0:
 		return fmt.Errorf("%d of %d disks are empty, damaged or out of date, or their files are copies, so receipts may be lost: bring back "+

@@ -22,7 +22,7 @@ func TestNoMemberResumesWithoutWhatWasConfirmed(t *testing.T) {
 			if i > count/2 {
 				index = rapid.Uint64Range(1, 12)
 			}
-			reports[i] = report{fmt.Sprint(i), "", false, types.ID(i + 1), position{1, 2, index.Draw(t, "index")}, 2, voters, nil, 0, false}
+			reports[i] = report{fmt.Sprint(i), "", false, types.ID(i + 1), position{1, 2, index.Draw(t, "index")}, 2, voters, nil, 0, false, false}
 			voters[reports[i].Address] = reports[i].Member
 		}
 		switch bad := &reports[rapid.IntRange(0, count-1).Draw(t, "bad")]; rapid.IntRange(0, 2).Draw(t, "disk") {
@@ -31,7 +31,7 @@ func TestNoMemberResumesWithoutWhatWasConfirmed(t *testing.T) {
 		case 1:
 			bad.End.Index = rapid.Uint64Range(1, bad.End.Index).Draw(t, "rolled back to")
 		case 2:
-			*bad = report{bad.Address, "", false, 99, position{1, 1, 1}, 1, map[string]types.ID{bad.Address: 99, "another": 98}, nil, 0, false}
+			*bad = report{bad.Address, "", false, 99, position{1, 1, 1}, 1, map[string]types.ID{bad.Address: 99, "another": 98}, nil, 0, false, false}
 		}
 		answered := rapid.Permutation(reports).Draw(t, "order")[:rapid.IntRange(1, count).Draw(t, "answers")]
 		newcomer := report{Address: "newcomer"}
@@ -47,8 +47,8 @@ func TestNoMemberResumesWithoutWhatWasConfirmed(t *testing.T) {
 }
 
 func TestALogFromBeforeAnyoneJoinedGivesWayHoweverLateItEnds(t *testing.T) {
-	founder := report{"a:1", "", false, 1, position{1, 8, 12}, 8, map[string]types.ID{"a:1": 1}, nil, 0, false}
-	joiner := report{"b:1", "", false, 2, position{1, 2, 9}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0, false}
+	founder := report{"a:1", "", false, 1, position{1, 8, 12}, 8, map[string]types.ID{"a:1": 1}, nil, 0, false, false}
+	joiner := report{"b:1", "", false, 2, position{1, 2, 9}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0, false, false}
 	for _, both := range [][]report{{founder, joiner}, {joiner, founder}} {
 		if start := testkit.Must(compareLogs(both[0], both[1:], noWord)); start.best.Address != joiner.Address {
 			t.Errorf("%s resumed with %+v", both[0].Address, start)
@@ -73,8 +73,8 @@ func TestVouchingCountsNoDiskThatHasLostItsLog(t *testing.T) {
 }
 
 func FuzzReport(f *testing.F) {
-	own := report{"a:1", "", false, 1, position{1, 2, 3}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0, false}
-	f.Add(testkit.Must(json.Marshal(report{"b:1", "", false, 2, position{1, 2, 4}, 2, own.Voters, nil, 0, false})))
+	own := report{"a:1", "", false, 1, position{1, 2, 3}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0, false, false}
+	f.Add(testkit.Must(json.Marshal(report{"b:1", "", false, 2, position{1, 2, 4}, 2, own.Voters, nil, 0, false, false})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		other, err := decodeReport(data)
 		if err != nil {

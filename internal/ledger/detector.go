@@ -26,6 +26,7 @@ type heartbeat struct {
 	Suspicion    *suspicion `json:",omitempty"` // Nil while it hears its leader, or has none.
 	// Hung means that its disk does not answer, so that it can confirm nothing.
 	Hung bool `json:",omitempty"`
+	Condition
 	// Sent is on the sender's clock. Echo is the receiver's latest Sent, plus the time for which it was held.
 	Sent, Echo time.Duration
 }

@@ -32,6 +32,8 @@ type folder struct {
 	coordinators []string
 	// alone means that the run was made for one coordinator. A damaged ledger could not say so.
 	alone bool
+	// grows means that it is to have more, so it must no longer start under the cluster ID of its older disks.
+	grows bool
 	// laterGeneration is the latest that another coordinator has shown to this one while its own was earlier.
 	laterGeneration uint64
 	// restoredFrom is no earlier than the generation of the backup, if the folder was made from one.
@@ -44,6 +46,7 @@ type savedFolder struct {
 	Address string `json:"address"`
 	Token   string `json:"token"`
 	Alone   bool   `json:"alone,omitempty"`
+	Grows   bool   `json:"grows,omitempty"`
 
 	LaterGeneration uint64   `json:"laterGeneration,omitempty"`
 	RestoredFrom    uint64   `json:"restoredFrom,omitempty"`
@@ -51,7 +54,7 @@ type savedFolder struct {
 }
 
 func (f *folder) saved() savedFolder {
-	return savedFolder{f.address, f.token().Encode(), f.alone, f.laterGeneration, f.restoredFrom, f.former}
+	return savedFolder{f.address, f.token().Encode(), f.alone, f.grows, f.laterGeneration, f.restoredFrom, f.former}
 }
 
 func (f *folder) savedPath() string       { return filepath.Join(f.dir, "coordinator.json") }
@@ -106,7 +109,7 @@ func readFolder(dir string) (*folder, error) {
 			"coordinator with --address and --join. The token is the run's own: another coordinator prints it, and a backup has it in the file `token`", f.savedPath())
 	}
 	f.address, f.authority, f.coordinators, f.alone = saved.Address, token.Authority, token.Coordinators, saved.Alone
-	f.laterGeneration, f.restoredFrom, f.former = saved.LaterGeneration, saved.RestoredFrom, saved.Former
+	f.grows, f.laterGeneration, f.restoredFrom, f.former = saved.Grows, saved.LaterGeneration, saved.RestoredFrom, saved.Former
 	return f, nil
 }
 

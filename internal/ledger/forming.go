@@ -12,15 +12,15 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // A disk on which its founder is the only member cannot know whether others joined later. So a run says from the start
-// how many coordinators it will have. With several, a lone founder confirms nothing; with one, nobody ever joins.
+// how many coordinators it will have. With several, a lone founder confirms nothing; with one, nobody joins until it is resized.
 
 var (
-	errMadeForOne = errors.New("this run was made for one coordinator, so no other may join: create it with " +
-		"`init --coordinators 3`, or back it up and use `restore --yes --coordinators 3`")
-	errOutgrown = errors.New("this disk is from before the other coordinators joined")
+	errMadeForOne = errors.New("this run was made for one coordinator, so no other may join: run `swarmweave resize 3` there first")
+	errOutgrown   = errors.New("this disk is from before the other coordinators joined")
 )
 
 // readOwn lets read look up keys in a member's own database.
@@ -42,14 +42,18 @@ func (rep *replica) readOwn(ctx context.Context, server *etcdserver.EtcdServer, 
 	})
 }
 
-// madeFor returns the number of coordinators with which the run was created or restored.
-func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
-	err = rep.readOwn(ctx, server, func(get func(string) ([]byte, error)) error {
-		settings, err := records.ReadSettings(get)
-		count = max(1, int(settings.GetCoordinators()))
+func (rep *replica) readCouncil(ctx context.Context, server *etcdserver.EtcdServer) (council *pb.Council, err error) {
+	err = rep.readOwn(ctx, server, func(get func(string) ([]byte, error)) (err error) {
+		council, err = records.ReadCouncil(get)
 		return err
 	})
-	return count, err
+	return council, err
+}
+
+// madeFor returns the number of coordinators with which the run was created or restored, or that it has been resized to.
+func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (int, error) {
+	council, err := rep.readCouncil(ctx, server)
+	return int(council.GetFormed()), err
 }
 
 // votersNeeded is a majority once the run has begun. Until then it is so many that the rest and the founder's first disk are none.
@@ -80,19 +84,23 @@ func (rep *replica) checkFormed(ctx context.Context, server *etcdserver.EtcdServ
 		return err
 	}
 	rep.summonFormer(ctx, server)
+	if len(rep.outgrownBy(ctx, server)) > 0 {
+		return errOutgrown
+	}
+	own = reportRunning(server, rep.from)
+	return fmt.Errorf("%d of the run's %d coordinators have joined, and it serves nobody until %d have: start the others, "+
+		"with the token from `swarmweave invite --coordinator` if they are new", len(own.Voters), wanted, needed)
+}
+
+// outgrownBy returns the reports that show a running member's disk to be from before others joined, or from before a restore.
+func (rep *replica) outgrownBy(ctx context.Context, server *etcdserver.EtcdServer) []report {
 	leader, reports := rep.survey(ctx, rep.hearOf())
 	if leader != nil {
 		reports = append(reports, *leader)
 	}
-	own = reportRunning(server, rep.from) // Somebody may have joined meanwhile.
-	for _, other := range reports {
-		// One that joined this founding may know of its own promotion before the founder does.
-		if other.outgrew(own) && other.Cluster != own.Cluster {
-			return errOutgrown
-		}
-	}
-	return fmt.Errorf("%d of the run's %d coordinators have joined, and it serves nobody until %d have: start the others, "+
-		"with the token from `swarmweave invite --coordinator` if they are new", len(own.Voters), wanted, needed)
+	own := reportRunning(server, rep.from) // Somebody may have joined meanwhile.
+	// One that joined this founding may know of its own promotion before the founder does.
+	return slices.DeleteFunc(reports, func(other report) bool { return !other.outgrew(own) || other.Cluster == own.Cluster })
 }
 
 // summonFormer calls the backup's coordinators while a restored run lacks some. Their tokens may name none that is left.

@@ -7,7 +7,7 @@
 //     and that the coordinator outlives it (quarantine.go, crash.go);
 //   - that a copy which differs from the others does not spread (vouch.go with a leader, collate.go without);
 //   - the port at which coordinators ask each other for these (replica.go answers, caller.go asks);
-//   - founding a run, backing it up, and retiring a coordinator.
+//   - founding a run, backing it up, and changing its coordinators (council.go, retire.go).
 package ledger
 
 import (
@@ -39,6 +39,8 @@ type Config struct {
 	UpToDate bool
 	// Recover starts from the same disks as Force does, but gives nothing up, and waits for witnesses.
 	Recover bool
+	// Continues says that this process has only closed the ledger to regroup, and knew it to be up to date.
+	Continues bool
 	// MemoryDir is where a coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
 	MemoryDir string
 	// RelayRate is the most that the coordinator passes on between peers, in bytes a second.
@@ -85,7 +87,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	replica.isVouchedFor = config.UpToDate
+	replica.isVouchedFor, replica.regroups = config.UpToDate, config.Continues
 	server, err := replica.rejoin(ctx, config.Force || config.Recover)
 	if err != nil {
 		replica.close()
@@ -135,6 +137,7 @@ func (l *Ledger) keepInTouch(ctx context.Context) {
 		l.replica.announce(ctx, l.Coordinators(), announcePath)
 		l.replica.summonFormer(ctx, l.server)
 	})
+	l.every(ctx, announceInterval, func() { l.stopIfLeftBehind(ctx) })
 }
 
 func (l *Ledger) every(ctx context.Context, interval time.Duration, do func()) {

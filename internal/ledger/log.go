@@ -200,9 +200,12 @@ func amendLog(dataDir string, amend func(state *raftpb.HardState, end position))
 	if err != nil {
 		return err
 	}
-	log, _, err := verifyStopped(dataDir)
+	log, c, err := verifyStopped(dataDir)
 	if err != nil {
 		return err
+	}
+	if len(log.Entries) == 0 { // A relabelled log has nothing to hold the database against.
+		_ = c.noteReach(dataDir) // Or else the older note stays.
 	}
 	if err := errors.Join(awaitLog(dataDir), dropTornWrite(dataDir)); err != nil {
 		return err

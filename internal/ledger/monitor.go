@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/commonweal/swarmweave/internal/storage/quota"
 )
 
 // A monitor drives the detector: it trades heartbeats with the other coordinators, and has the member stand when the detector says.
@@ -21,7 +23,8 @@ type monitor struct {
 	server  *etcdserver.EtcdServer
 	began   time.Time
 	// hung is set while a probe of the disk is overdue.
-	hung atomic.Bool
+	hung    atomic.Bool
+	outlook quota.Outlook
 
 	mu       sync.Mutex
 	detector *detector
@@ -101,7 +104,7 @@ func (rep *replica) serveHeartbeats(w http.ResponseWriter, request *http.Request
 	for ticks := time.Tick(tick); !stopping(m.server); <-ticks {
 		var p heartbeat
 		m.with(func(d *detector, now time.Duration) { p = d.heartbeatFor(now, request.Header.Get(fromHeader)) })
-		p.Hung = m.hung.Load()
+		p.Hung, p.Condition = m.hung.Load(), m.condition()
 		if json.NewEncoder(w).Encode(p) != nil || http.NewResponseController(w).Flush() != nil {
 			break
 		}

@@ -42,6 +42,7 @@ func (m *monitor) pulse(ctx context.Context) {
 		database.Unlock()
 		return nil
 	})
+	m.outlook.Look(m.replica.folder.dir)
 	if file, err := os.OpenFile(filepath.Join(m.replica.folder.dir, pulseFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = file.WriteString("\n")
 		_ = file.Sync()

@@ -27,7 +27,7 @@ const (
 // rejoin returns the member once it has caught up and votes. Each attempt begins with the member stopped and relies
 // on nothing that an earlier one did, so it may be killed anywhere.
 func (rep *replica) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, error) {
-	if len(rep.stopped.Voters) == 1 {
+	if len(rep.stopped.Voters) == 1 && !rep.regroups {
 		for began := time.Now(); len(rep.hearOf(rep.from)) == 1 && time.Since(began) < discoveryWait; {
 			if err := pause(ctx, tick); err != nil {
 				return nil, err
@@ -60,7 +60,7 @@ func (rep *replica) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdSer
 			}
 			rep.stopMember()
 		}
-		if errors.Is(err, errMadeForOne) {
+		if errors.Is(err, errMadeForOne) || errors.Is(err, errDismissed) {
 			return nil, err
 		}
 		waiting(err)
@@ -159,13 +159,16 @@ func (rep *replica) resume(ctx context.Context, r resumption) (*etcdserver.EtcdS
 			return nil, err
 		}
 	}
-	if rep.stopMember(); rep.unfit != nil { // It may have waited for long since it last looked.
+	if !rep.regroups || rep.member() != nil {
+		rep.stopMember() // It may have waited for long since it last looked.
+	}
+	if rep.unfit != nil {
 		return nil, rep.unfit
 	}
 	if err := rep.vetOwn(ctx, r); err != nil {
 		return nil, err
 	}
-	if len(r.best.Voters) == 1 && !r.best.Cluster.madeForOne() {
+	if len(r.best.Voters) == 1 && (!r.best.Cluster.madeForOne() || rep.folder.grows) {
 		if err := rep.foundAgain(); err != nil {
 			return nil, fmt.Errorf("cannot rewrite %s (%w): check the disk and its free space", rep.folder.dataDir(), err)
 		}
@@ -183,11 +186,19 @@ func (rep *replica) resume(ctx context.Context, r resumption) (*etcdserver.EtcdS
 // foundAgain gives a lone founder a new cluster ID. Its log is the only one that starts without being compared, so
 // others may have joined since, and be out of reach for now. They must not take it for the member that they knew.
 func (rep *replica) foundAgain() error {
-	defer rep.stopMember() // It reads the log again.
 	log, err := readLog(rep.folder.dataDir())
 	if err != nil {
 		return err
 	}
+	cluster := log.Cluster.foundAgain()
+	if relabel(rep.folder.dataDir(), log, cluster) == nil {
+		rep.mu.Lock()
+		defer rep.mu.Unlock()
+		rep.stopped.Cluster = cluster
+		return nil
+	}
+	rep.settleInstall()
+	defer rep.stopMember() // It reads the log again.
 	database, err := os.Open(log.databasePath(rep.folder.dataDir()))
 	if err != nil {
 		return err
@@ -195,7 +206,7 @@ func (rep *replica) foundAgain() error {
 	defer database.Close()
 	defer rep.settleInstall()
 	sameLog := func(backend.Backend) (raftLog, error) { return log, nil }
-	return seed{member: log.Member, cluster: log.Cluster.foundAgain(), database: database, prepare: sameLog}.install(rep.folder.dataDir())
+	return seed{member: log.Member, cluster: cluster, database: database, prepare: sameLog}.install(rep.folder.dataDir())
 }
 
 // copyBest keeps this member's own database if it can, and else takes one that the others bear out.
@@ -263,7 +274,7 @@ func (rep *replica) install(source string, s seed) error {
 		return fmt.Errorf("copying the ledger from %s (%w): if this lasts, check this disk's free space", source, err)
 	}
 	rep.log.Info("copied the ledger", "from", source)
-	return rep.changeFolder(func(f *folder) { f.alone = s.cluster.madeForOne() })
+	return rep.changeFolder(func(f *folder) { f.alone, f.grows = s.cluster.madeForOne(), false })
 }
 
 // catchUp waits until the member holds all that is confirmed. Only then does a learner ask for a vote.
@@ -280,8 +291,12 @@ func (rep *replica) catchUp(ctx context.Context, server *etcdserver.EtcdServer, 
 			return err
 		}
 		waiting(err)
-		if time.Since(led) > electionTicks*tick && rep.isLed(ctx, server) {
-			led = time.Now()
+		if time.Since(led) > electionTicks*tick {
+			if isLed, hasStopped := rep.isLed(ctx, server); isLed {
+				led = time.Now()
+			} else if hasStopped { // It cannot start again while this one says that it leads.
+				return err
+			}
 		}
 		if time.Since(led) > stallLimit || stopping(server) || pause(ctx, tick/2) != nil {
 			return err
@@ -290,13 +305,13 @@ func (rep *replica) catchUp(ctx context.Context, server *etcdserver.EtcdServer, 
 }
 
 // isLed asks the leader in the case of a learner, which holds no elections, and so never notices that its leader is gone.
-func (rep *replica) isLed(ctx context.Context, server *etcdserver.EtcdServer) bool {
+func (rep *replica) isLed(ctx context.Context, server *etcdserver.EtcdServer) (isLed, hasStopped bool) {
 	own := reportRunning(server, rep.from)
 	if _, votes := own.Voters[rep.from]; votes || own.Leader == "" {
-		return own.Leader != ""
+		return own.Leader != "", false
 	}
-	leader, _ := rep.survey(ctx, []string{own.Leader})
-	return leader != nil && leader.Cluster == own.Cluster
+	leader, others := rep.survey(ctx, []string{own.Leader})
+	return leader != nil && leader.Cluster == own.Cluster, len(others) > 0 && others[0].Leader == "" && !others[0].Running
 }
 
 func (rep *replica) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {

@@ -371,3 +371,25 @@ func TestLongLogs(t *testing.T) {
 		t.Errorf("%d of 2500 are left", len(revoked))
 	}
 }
+
+func TestTwoOfThreeGoOnWhileMemoryBearsTheRestartedOneOut(t *testing.T) {
+	t.Parallel()
+	leader, others, term := lead(newRun(t, 3, func(n *node) { n.config.MemoryDir = t.TempDir() }))
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, others...)
+	second := others[1]
+	others[0].kill()
+	second.kill()
+	oldDisk := second.copyDisk()
+	open(second)
+	_, _, term = lead([]*node{leader, second})
+	commit(t, term, 3, 5)
+	wantSteps(t, 5, leader, second)
+
+	second.kill()
+	second.config.Dir = oldDisk // Its first stop was noted too.
+	second.begin()
+	if time.Sleep(stallLimit + callTimeout); len(second.opened) > 0 {
+		t.Fatal("memory has borne an old disk out")
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
@@ -27,6 +28,7 @@ import (
 // etcd's own traffic on when it does. Only holders of the run's authority get through its TLS.
 type replica struct {
 	isVouchedFor bool // as Config.UpToDate
+	regroups     bool // as Config.Continues: the run stands meanwhile, so it looks nothing over twice
 	caller
 	drainer
 	folder *folder
@@ -36,6 +38,7 @@ type replica struct {
 	electionTicks int
 
 	changingMembers sync.Mutex
+	caughtUpAt      map[types.ID]time.Time // When learners last asked for a vote. The lock above guards it.
 	saving          sync.Mutex
 	unsaved         bool // The folder has changed, and saving that has failed.
 	// sending is shared by those who send the running member's database.
@@ -46,6 +49,7 @@ type replica struct {
 	raft    http.Handler
 	stopped report // What the log holds, while the member is stopped.
 	unfit   error  // Why it holds nothing.
+	memory  memory
 
 	generation atomic.Uint64 // That of the log, or zero.
 	starts     atomic.Uint64 // How often the member has been started.
@@ -101,7 +105,8 @@ func openReplica(f *folder, config Config) (*replica, error) {
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
 	}
 
-	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
+	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators, caughtUpAt: map[types.ID]time.Time{}}
+	rep.memory = recall(config.MemoryDir, f)
 	undoEarlierBuildsInstall(f.dataDir())
 	rep.settleInstall()
 	rep.stopMember()
@@ -151,6 +156,9 @@ func (rep *replica) close() {
 	rep.client.CloseIdleConnections()
 	if server := rep.member(); server != nil {
 		server.HardStop()
+		if rep.damageOf(server) == nil {
+			rep.memory.leave(rep.folder, server)
+		}
 	}
 }
 
@@ -190,6 +198,7 @@ func (rep *replica) stopMember() {
 	defer rep.mu.Unlock()
 	if rep.server != nil {
 		rep.server.HardStop()
+		rep.memory.logs = []string{rep.memory.nameOfStopped(rep.folder, rep.server)}
 		rep.server, rep.raft = nil, nil
 	}
 	if rep.stopped, rep.unfit = reportStopped(rep.folder.dataDir(), rep.folder.address); rep.unfit != nil {
@@ -199,6 +208,7 @@ func (rep *replica) stopMember() {
 		rep.stopped = report{Address: rep.folder.address}
 	}
 	rep.stopped.Copied = rep.folder.isCopy()
+	rep.stopped.Remembered = rep.memory.bearsOut(rep.folder, rep.stopped)
 	rep.generation.Store(rep.stopped.End.Generation)
 	rep.voters.Store(new(rep.stopped.addresses()))
 	if len(rep.stopped.Voters) > 1 {

@@ -9,8 +9,9 @@ import (
 
 // Resign passes the lead to a coordinator that can be heard, if this one leads and there is one. It does not wait for
 // the outcome. Close hands over to etcd's favourite, but here it is any: the favourite may be resigning too.
-func (l *Ledger) Resign() {
-	heard := l.Heard()
+func (l *Ledger) Resign() { l.resignTo(l.Heard()) }
+
+func (l *Ledger) resignTo(heard []string) {
 	if leaderOf(l.server) != l.folder.address || len(heard) == 0 || !l.resigning.CompareAndSwap(false, true) {
 		return
 	}

@@ -68,7 +68,7 @@ func (rep *replica) serveRetire(_ http.ResponseWriter, request *http.Request) er
 	if answers && (len(answer) == 0 || string(answer) == address) { // Its name may lead to its successor by now. An earlier build does not say who it is.
 		return fmt.Errorf("%w: that coordinator is running, and would join again at once: stop it for good first", errStays)
 	}
-	_, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {
+	_, err := rep.changeMembers(request.Context(), address, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {
 		voters := votersAmong(server.Cluster().Members())
 		if retiree == nil {
 			return fmt.Errorf("%w: it has %v", errNoSuchMember, addressesOf(server.Cluster().Members()))
@@ -76,8 +76,8 @@ func (rep *replica) serveRetire(_ http.ResponseWriter, request *http.Request) er
 		// With fewer, the rest would take themselves for a run that has yet to form.
 		wanted, err := rep.madeFor(ctx, server)
 		delete(voters, addressOf(retiree))
-		if err == nil && len(voters) <= wanted/2 {
-			err = fmt.Errorf("%w: a run made for %d coordinators must keep at least %d: join another first", errStays, wanted, wanted/2+1)
+		if err == nil && len(voters) <= max(1, wanted/2) {
+			err = fmt.Errorf("%w: a run made for %d coordinators must keep at least %d: join another first", errStays, wanted, max(1, wanted/2)+1)
 		}
 		if err != nil {
 			return err

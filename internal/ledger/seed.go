@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -71,6 +72,36 @@ func (s seed) install(dataDir string) error {
 		return err
 	}
 	return atomicfile.Rename(fresh, dataDir)
+}
+
+// relabel gives a sound member another cluster ID. Unlike install it neither copies nor reads the database, which takes
+// seconds. It fails where files cannot be linked, and settleInstall must then follow.
+func relabel(dataDir string, log raftLog, cluster clusterID) error {
+	fresh, stale := dataDir+freshSuffix, dataDir+staleSuffix
+	defer os.RemoveAll(fresh)
+	if exists(stale) {
+		return errors.New("an earlier install is not settled")
+	}
+	err := errors.Join(os.RemoveAll(fresh), os.MkdirAll(datadir.ToSnapDir(fresh), 0o700),
+		os.Link(log.databasePath(dataDir), datadir.ToBackendFileName(fresh)), os.Link(filepath.Join(dataDir, reachFile), filepath.Join(fresh, reachFile)))
+	if err != nil {
+		return err
+	}
+	store := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(fresh))
+	s := seed{member: log.Member, cluster: cluster, prepare: func(backend.Backend) (raftLog, error) { return log, nil }}
+	if err := errors.Join(s.beginLog(fresh, store), store.Close(), atomicfile.SyncDir(datadir.ToSnapDir(fresh)), atomicfile.SyncDir(fresh)); err != nil {
+		return err
+	}
+	if err := os.Rename(dataDir, stale); err != nil {
+		return err
+	}
+	if err := atomicfile.Rename(fresh, dataDir); err != nil {
+		return err
+	}
+	if os.Rename(stale, fresh) != nil { // Half of it would pass for a damaged ledger.
+		_, _ = settleInstall(dataDir) // The next install tries again.
+	}
+	return nil
 }
 
 // beginLog writes a log that begins where the database ends.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,7 +38,7 @@ func (rep *replica) report() (report, error) {
 		return report{}, err
 	}
 	r, err := log.report(rep.folder.address, rep.server.Cluster().Members(), applied)
-	r.Running = true
+	r.Running, r.Remembered = true, log.End.Index >= applied
 	return r, err
 }
 
@@ -62,9 +61,9 @@ func (rep *replica) serveAdmit(w http.ResponseWriter, request *http.Request) err
 	learner := newMember(request.Header.Get(fromHeader))
 	learner.IsLearner = true
 	// The caller's member is stopped, so the majority that changeMembers finds is one without it.
-	server, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
-		if count, err := rep.madeFor(ctx, server); err != nil || count == 1 {
-			return cmp.Or(err, errMadeForOne)
+	server, err := rep.changeMembers(request.Context(), request.Header.Get(fromHeader), func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
+		if err := rep.checkWelcome(ctx, server, addressOf(learner)); err != nil {
+			return err
 		}
 		if caller != nil && !caller.IsLearner && len(votersAmong(server.Cluster().Members())) <= 2 {
 			return errors.New("the caller is one of two voters, and still runs: see that only one coordinator has its --address")
@@ -88,11 +87,17 @@ func (rep *replica) serveAdmit(w http.ResponseWriter, request *http.Request) err
 
 // servePromote gives its vote to a caller that has caught up.
 func (rep *replica) servePromote(_ http.ResponseWriter, request *http.Request) error {
-	_, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
+	_, err := rep.changeMembers(request.Context(), request.Header.Get(fromHeader), func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
 		if caller == nil || !caller.IsLearner {
 			return nil
 		}
-		_, err := server.PromoteMember(ctx, uint64(caller.ID))
+		due, err := rep.dueForVotes(ctx, server, caller)
+		for _, learner := range due {
+			if _, err := server.PromoteMember(ctx, uint64(learner)); err != nil {
+				return err
+			}
+			rep.log.Info("gave a coordinator its vote", "member", learner)
+		}
 		return err
 	})
 	return err
@@ -101,18 +106,18 @@ func (rep *replica) servePromote(_ http.ResponseWriter, request *http.Request) e
 type memberChange func(ctx context.Context, leader *etcdserver.EtcdServer, caller *membership.Member) error
 
 // changeMembers makes one change at a time, because raft silently drops one that comes while another is under way.
-func (rep *replica) changeMembers(request *http.Request, change memberChange) (*etcdserver.EtcdServer, error) {
+func (rep *replica) changeMembers(asking context.Context, from string, change memberChange) (*etcdserver.EtcdServer, error) {
 	rep.changingMembers.Lock()
 	defer rep.changingMembers.Unlock()
-	server, from := rep.member(), request.Header.Get(fromHeader)
+	server := rep.member()
 	if server == nil || leaderOf(server) != rep.from || from == rep.from {
 		return nil, errors.New("this coordinator does not lead, or has the caller's --address")
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), callTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(asking), callTimeout)
 	defer cancel()
 	go rep.cancelIfDeposed(ctx, server, cancel)
 	// Go on only if a majority follows, and the caller still waits. From then on, finish even if it dies.
-	if err := errors.Join(rep.confirm(ctx, server), request.Context().Err()); err != nil {
+	if err := errors.Join(rep.confirm(ctx, server), asking.Err()); err != nil {
 		return nil, err
 	}
 	for _, member := range server.Cluster().Members() {

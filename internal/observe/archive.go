@@ -188,6 +188,8 @@ func (r *Record) archiveStrains() (strains []string) {
 		}
 		if trouble.GetWriteError() != "" {
 			say("The archive cannot write to its disk, so it copies nothing new (%s): free some space.", trouble.WriteError)
+		} else if seconds := trouble.GetFillsInS(); seconds > 0 {
+			say("The archive's disk %s, or lower its --history-gb.", fillsIn(float64(seconds)))
 		}
 		if trouble.GetDamagedFiles() == 0 {
 			continue

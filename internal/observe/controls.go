@@ -81,6 +81,9 @@ func (r *Record) describeControls(before, after *pb.Plan) (changes []string) {
 	if was.GetLeastVersion() != is.GetLeastVersion() {
 		changes = append(changes, "least version "+is.GetLeastVersion())
 	}
+	if controls.Level(was) != controls.Level(is) {
+		changes = append(changes, fmt.Sprint("protocol ", controls.Level(is)))
+	}
 	if was.GetUnguarded() != is.GetUnguarded() {
 		changes = append(changes, map[bool]string{true: "guard off", false: "guard on"}[is.GetUnguarded()])
 	}

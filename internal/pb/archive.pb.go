@@ -194,7 +194,9 @@ type DiskTrouble struct {
 	// The step of a damaged result without which its copy goes no further, or 0.
 	LacksResult uint64 `protobuf:"varint,150,opt,name=lacks_result,json=lacksResult,proto3" json:"lacks_result,omitempty"`
 	// Beside damaged files, it has no way to the last backup's steps.
-	LacksBackup   bool `protobuf:"varint,151,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
+	LacksBackup bool `protobuf:"varint,151,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
+	// The disk will be full within a day, in so many seconds. Otherwise 0.
+	FillsInS      uint32 `protobuf:"varint,690,opt,name=fills_in_s,json=fillsInS,proto3" json:"fills_in_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *DiskTrouble) GetLacksBackup() bool {
 		return x.LacksBackup
 	}
 	return false
+}
+
+func (x *DiskTrouble) GetFillsInS() uint32 {
+	if x != nil {
+		return x.FillsInS
+	}
+	return 0
 }
 
 // ArchiveAdvice is about one stage.
@@ -1095,14 +1104,16 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x1a.\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
-	"\x04loss\x18\x02 \x01(\x02R\x04loss\"\xbe\x01\n" +
+	"\x04loss\x18\x02 \x01(\x02R\x04loss\"\xdd\x01\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xf8\x04\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\x12\x1d\n" +
+	"\n" +
+	"fills_in_s\x18\xb2\x05 \x01(\rR\bfillsInS\"\xf8\x04\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x120\n" +

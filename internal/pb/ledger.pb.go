@@ -827,6 +827,10 @@ type Controls struct {
 	Noise        float64 `protobuf:"fixed64,595,opt,name=noise,proto3" json:"noise,omitempty"`
 	// Peers of an older release end.
 	LeastVersion string `protobuf:"bytes,596,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	// The version of the protocol that the steps speak. It is 0 until it is first raised, which stands for 10.
+	Level uint32 `protobuf:"varint,690,opt,name=level,proto3" json:"level,omitempty"`
+	// Peers that do not speak this end. It rises first, and the level follows once they have left.
+	LeastLevel uint32 `protobuf:"varint,691,opt,name=least_level,json=leastLevel,proto3" json:"least_level,omitempty"`
 	// The steps after which the last few editions began. Archives keep their checkpoints.
 	Boundaries []uint64 `protobuf:"varint,597,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// These replace the Settings', unless they are zero.
@@ -1003,6 +1007,20 @@ func (x *Controls) GetLeastVersion() string {
 		return x.LeastVersion
 	}
 	return ""
+}
+
+func (x *Controls) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Controls) GetLeastLevel() uint32 {
+	if x != nil {
+		return x.LeastLevel
+	}
+	return 0
 }
 
 func (x *Controls) GetBoundaries() []uint64 {
@@ -2264,6 +2282,69 @@ func (x *Dossier) GetNamed() []*Dossier_Input {
 	return nil
 }
 
+// A Council is how many coordinators a run has, and is to have. Until it is first resized, its settings say both.
+type Council struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// So many have had a vote together. No coordinator serves unless most of them have one.
+	Formed uint32 `protobuf:"varint,1,opt,name=formed,proto3" json:"formed,omitempty"`
+	Wanted uint32 `protobuf:"varint,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// The addresses of those that are to go, and stay out.
+	Dismissed     []string `protobuf:"bytes,3,rep,name=dismissed,proto3" json:"dismissed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Council) Reset() {
+	*x = Council{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Council) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Council) ProtoMessage() {}
+
+func (x *Council) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Council.ProtoReflect.Descriptor instead.
+func (*Council) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Council) GetFormed() uint32 {
+	if x != nil {
+		return x.Formed
+	}
+	return 0
+}
+
+func (x *Council) GetWanted() uint32 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *Council) GetDismissed() []string {
+	if x != nil {
+		return x.Dismissed
+	}
+	return nil
+}
+
 // A Proof seals all of a receipt, and says how far other records had come once that was stored.
 type Proof struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2278,7 +2359,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2371,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2384,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proof) GetDealt() *Dealt {
@@ -2346,7 +2427,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2439,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2452,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -2414,7 +2495,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2507,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2520,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -2514,7 +2595,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2607,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2639,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2651,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2702,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2714,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2833,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2845,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2893,7 @@ type Receipt_Voter struct {
 
 func (x *Receipt_Voter) Reset() {
 	*x = Receipt_Voter{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2905,7 @@ func (x *Receipt_Voter) String() string {
 func (*Receipt_Voter) ProtoMessage() {}
 
 func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2954,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2966,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3043,7 @@ type Dossier_Input struct {
 
 func (x *Dossier_Input) Reset() {
 	*x = Dossier_Input{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3055,7 @@ func (x *Dossier_Input) String() string {
 func (*Dossier_Input) ProtoMessage() {}
 
 func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3148,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
 	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\x12\x0f\n" +
 	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\x12&\n" +
-	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\xa1\b\n" +
+	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\xda\b\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -3095,7 +3176,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fmicrobatches\x18\xd1\x04 \x01(\rR\fmicrobatches\x12\x1c\n" +
 	"\ttarget_ms\x18\xd2\x04 \x01(\rR\btargetMs\x12\x15\n" +
 	"\x05noise\x18\xd3\x04 \x01(\x01R\x05noise\x12$\n" +
-	"\rleast_version\x18\xd4\x04 \x01(\tR\fleastVersion\x12\x1f\n" +
+	"\rleast_version\x18\xd4\x04 \x01(\tR\fleastVersion\x12\x15\n" +
+	"\x05level\x18\xb2\x05 \x01(\rR\x05level\x12 \n" +
+	"\vleast_level\x18\xb3\x05 \x01(\rR\n" +
+	"leastLevel\x12\x1f\n" +
 	"\n" +
 	"boundaries\x18\xd5\x04 \x03(\x04R\n" +
 	"boundaries\x12+\n" +
@@ -3276,7 +3360,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Input\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x96\x01\n" +
+	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"W\n" +
+	"\aCouncil\x12\x16\n" +
+	"\x06formed\x18\x01 \x01(\rR\x06formed\x12\x16\n" +
+	"\x06wanted\x18\x02 \x01(\rR\x06wanted\x12\x1c\n" +
+	"\tdismissed\x18\x03 \x03(\tR\tdismissed\"\x96\x01\n" +
 	"\x05Proof\x12*\n" +
 	"\x05dealt\x18\x01 \x01(\v2\x14.swarmweave.v1.DealtR\x05dealt\x12)\n" +
 	"\x10controls_version\x18\x02 \x01(\x04R\x0fcontrolsVersion\x12\"\n" +
@@ -3314,7 +3402,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -3338,87 +3426,88 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Dealt)(nil),          // 19: swarmweave.v1.Dealt
 	(*Testimony)(nil),      // 20: swarmweave.v1.Testimony
 	(*Dossier)(nil),        // 21: swarmweave.v1.Dossier
-	(*Proof)(nil),          // 22: swarmweave.v1.Proof
-	(*Stamp)(nil),          // 23: swarmweave.v1.Stamp
-	(*Credence)(nil),       // 24: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 25: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 26: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 27: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 28: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 29: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 30: swarmweave.v1.Account.Line
-	(*Dossier_Input)(nil),  // 31: swarmweave.v1.Dossier.Input
-	(*WeightsFile)(nil),    // 32: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 33: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 34: swarmweave.v1.Suspension
-	(*Harm)(nil),           // 35: swarmweave.v1.Harm
-	(*Waiver)(nil),         // 36: swarmweave.v1.Waiver
-	(*Span)(nil),           // 37: swarmweave.v1.Span
-	(*Verdict)(nil),        // 38: swarmweave.v1.Verdict
-	(*StepKey)(nil),        // 39: swarmweave.v1.StepKey
-	(*Repair)(nil),         // 40: swarmweave.v1.Repair
-	(*Rollback)(nil),       // 41: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 42: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 43: swarmweave.v1.Guard
-	(*Mark)(nil),           // 44: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 45: swarmweave.v1.Contribution
+	(*Council)(nil),        // 22: swarmweave.v1.Council
+	(*Proof)(nil),          // 23: swarmweave.v1.Proof
+	(*Stamp)(nil),          // 24: swarmweave.v1.Stamp
+	(*Credence)(nil),       // 25: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 26: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 27: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 28: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 29: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 30: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 31: swarmweave.v1.Account.Line
+	(*Dossier_Input)(nil),  // 32: swarmweave.v1.Dossier.Input
+	(*WeightsFile)(nil),    // 33: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 34: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 35: swarmweave.v1.Suspension
+	(*Harm)(nil),           // 36: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 37: swarmweave.v1.Waiver
+	(*Span)(nil),           // 38: swarmweave.v1.Span
+	(*Verdict)(nil),        // 39: swarmweave.v1.Verdict
+	(*StepKey)(nil),        // 40: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 41: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 42: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 43: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 44: swarmweave.v1.Guard
+	(*Mark)(nil),           // 45: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 46: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	32, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	33, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	33, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	34, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	34, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	35, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
-	36, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	37, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	37, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	37, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	38, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	35, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	36, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	37, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	38, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	38, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	38, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	39, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	8,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	8,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	8,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
 	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	26, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	27, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	27, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	28, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	11, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	11, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	12, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	27, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	28, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	28, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	29, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	39, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
-	40, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
-	41, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	22, // 30: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
-	42, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	42, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	40, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	41, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	42, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	23, // 30: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
+	43, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	43, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 33: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	13, // 34: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	29, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	43, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	30, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	44, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
 	15, // 37: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	30, // 38: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	31, // 38: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
 	20, // 39: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
 	18, // 40: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
 	20, // 41: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
 	18, // 42: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	44, // 43: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	45, // 43: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
 	20, // 44: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
 	20, // 45: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
 	20, // 46: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
 	20, // 47: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	31, // 48: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	32, // 48: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
 	19, // 49: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
 	20, // 50: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	23, // 51: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	25, // 52: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	24, // 51: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	26, // 52: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
 	4,  // 53: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	45, // 54: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	46, // 54: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
 	55, // [55:55] is the sub-list for method output_type
 	55, // [55:55] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
@@ -3438,16 +3527,16 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

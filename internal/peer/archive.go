@@ -30,6 +30,7 @@ type archivist struct {
 	store archivestore.Store
 	// lacksRecords says that some of an earlier life's cannot be read.
 	lacksRecords bool
+	outlook      quota.Outlook
 
 	// Guarded by the peer's lock.
 	archive *core.Archive
@@ -175,6 +176,7 @@ func (a *archivist) Assess(now time.Time, report *pb.ArchiveReport) {
 	}
 	report.ExportStep, report.ExportedUpTo, report.Exports = a.disk.exportStep, a.disk.exportedUpTo, a.config.Exporter.Report()
 	report.Trouble = a.disk.trouble()
+	report.Trouble.FillsInS = uint32(a.outlook.FillsIn().Seconds())
 	a.copies.Assess(report.Trouble, a.disk.states, a.disk.results)
 }
 

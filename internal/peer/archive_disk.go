@@ -103,6 +103,7 @@ func (a *archivist) noteWriteOf(k kind, file *pb.Snapshot, err error) error {
 // retryDisk finds out when a deposit would fit again. No other comes to show that, as a small stage waits meanwhile.
 func (a *archivist) retryDisk(ctx context.Context) {
 	for sleep(ctx, watchEvery) {
+		a.outlook.Look(a.store.Dir)
 		a.mu.Lock()
 		refusedBytes := a.disk.refusedBytes
 		a.mu.Unlock()

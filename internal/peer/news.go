@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const (
@@ -51,7 +53,7 @@ func addressesIn(path string) []string {
 
 // heedControls takes what a coordinator has newly told of them.
 func (p *Peer) heedControls(latest *pb.Controls) {
-	if err := controls.CheckVersion(latest, release.Version); err != nil {
+	if err := cmp.Or(controls.CheckVersion(latest, release.Version), controls.CheckLevel(latest, wire.Spoken.Newest)); err != nil {
 		p.quit(err)
 	}
 	p.tell(func(time.Time) { p.core.HeedControls(latest) })

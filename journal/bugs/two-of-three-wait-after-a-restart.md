@@ -11,3 +11,5 @@ Progress was to need only a majority of the coordinators.
 
 **Why no fix is possible** among three coordinators, as long as one may have an old disk. The two cannot tell a sound disk from one that has forgotten what it confirmed together with the third.
 `TestAForcedOldDiskLosesNoReceipt` shows the receipts that are lost if they go on.
+
+**Ended for a plain restart,** where [the machine's memory bears the disk out](../692-nobody-at-the-controls.md#one-of-three-is-gone-and-a-second-restarts). A crash, a reboot or a minute off leaves no such proof.

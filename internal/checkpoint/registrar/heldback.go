@@ -11,6 +11,12 @@ import (
 // Results are kept for a computing archive that is away or behind, within these.
 const mostHeldBackSteps, mostHeldBackBytes = 1000, 2 << 30
 
+// mostHeldBack is in steps. A large model's results get the room of a few of its states, so that its archive can reboot.
+func (s *stage) mostHeldBack() uint64 {
+	const rebootSteps, states = 96, 4
+	return min(mostHeldBackSteps, max(mostHeldBackBytes/s.resultBytes(), min(rebootSteps, states*s.stateBytes()/s.resultBytes())))
+}
+
 // An audit is how far an archive's script has come. After a restart it goes on from what it has saved.
 type audit struct{ savedStep, liveStep uint64 }
 
@@ -42,7 +48,7 @@ func (s *stage) holdBack() {
 	from := s.floor
 	for _, a := range s.audits {
 		for _, step := range []uint64{a.savedStep, a.liveStep} {
-			if step = s.rollbacks().Kept(step); s.rollbacks().Results(step, s.decided()) <= min(mostHeldBackSteps, mostHeldBackBytes/s.resultBytes()) {
+			if step = s.rollbacks().Kept(step); s.rollbacks().Results(step, s.decided()) <= s.mostHeldBack() {
 				from = min(from, step)
 			}
 		}

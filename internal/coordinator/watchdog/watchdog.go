@@ -2,6 +2,7 @@
 package watchdog
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -15,10 +16,18 @@ type Duty struct {
 	Patience time.Duration
 }
 
+// Work that ends was only slow, and a successor would have the same to do. So a duty gets twice the time that it has
+// lately needed, up to so many times its patience. What it has needed counts for half after each halfLife.
+const (
+	mostSlack = 16
+	halfLife  = 10 * time.Minute
+)
+
 // A Watchdog is safe for concurrent use, and its zero value is ready.
 type Watchdog struct {
-	mu   sync.Mutex
-	open map[*Duty]time.Duration // how long each has taken
+	mu     sync.Mutex
+	open   map[*Duty]time.Duration // how long each has taken
+	needed map[Duty]time.Duration
 }
 
 // Begin watches one piece of work until end is called.
@@ -26,23 +35,27 @@ func (w *Watchdog) Begin(duty Duty) (end func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.open == nil {
-		w.open = map[*Duty]time.Duration{}
+		w.open, w.needed = map[*Duty]time.Duration{}, map[Duty]time.Duration{}
 	}
 	w.open[&duty] = 0
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		w.needed[duty] = max(w.needed[duty], min(w.open[&duty], mostSlack*duty.Patience/2))
 		delete(w.open, &duty)
 	}
 }
 
-// Look returns the duty that has used most of its patience, and how much. Above 1, it is overdue.
+// Look returns the duty that has used most of its time, and how much. Above 1, it is overdue.
 func (w *Watchdog) Look() (worst Duty, used float64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for duty, needed := range w.needed {
+		w.needed[duty] = time.Duration(float64(needed) * math.Exp2(-float64(LookEvery)/float64(halfLife)))
+	}
 	for duty := range w.open {
 		w.open[duty] += LookEvery
-		if part := float64(w.open[duty]) / float64(duty.Patience); part > used {
+		if part := float64(w.open[duty]) / float64(max(duty.Patience, 2*w.needed[*duty])); part > used {
 			worst, used = *duty, part
 		}
 	}

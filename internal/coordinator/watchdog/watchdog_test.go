@@ -2,6 +2,7 @@ package watchdog_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/watchdog"
 )
@@ -21,5 +22,37 @@ func TestWorkThatEndsDoesNotHideWorkThatIsStuck(t *testing.T) {
 	endStuck()
 	if worst, used := w.Look(); used > 1 {
 		t.Errorf("%s is still overdue", worst.Name)
+	}
+}
+
+// overdueLooks lets one piece of work take so many looks.
+func overdueLooks(w *watchdog.Watchdog, duty watchdog.Duty, looks int) (overdue int) {
+	defer w.Begin(duty)()
+	for range looks {
+		if _, used := w.Look(); used > 1 {
+			overdue++
+		}
+	}
+	return overdue
+}
+
+func TestSlowWorkIsOverdueOnceAndStuckWorkAlways(t *testing.T) {
+	var w watchdog.Watchdog
+	tick := watchdog.Duty{Name: "tick", Patience: 30 * watchdog.LookEvery}
+	for turn, looks := range []int{45, 50, 1, 1, 40, 70} {
+		if overdue := overdueLooks(&w, tick, looks); (overdue > 0) != (turn == 0) {
+			t.Errorf("turn %d, of %d looks, was overdue for %d", turn, looks, overdue)
+		}
+	}
+	for range 3 {
+		if overdueLooks(&w, tick, 16*30+1) == 0 {
+			t.Error("work that takes ever longer is never overdue")
+		}
+	}
+	for range time.Hour / watchdog.LookEvery {
+		overdueLooks(&w, tick, 1)
+	}
+	if overdueLooks(&w, tick, 31) != 1 {
+		t.Error("an hour later, it still has more time")
 	}
 }

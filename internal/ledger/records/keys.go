@@ -19,6 +19,7 @@ const (
 	credenceKey = "credence"
 	dealtKey    = "dealt"
 	epochKey    = "epoch"
+	councilKey  = "council"
 	clocksKey   = "clocks"
 	codeKeysKey = "code-keys"
 	// foundedKey holds the epoch with which the run was last restored.

@@ -116,7 +116,12 @@ func Refound(database Database, coordinators uint32, recovers bool, clockMs uint
 	if err := pinBackup(database, settings.Stages); err != nil {
 		return 0, 0, err
 	}
-	settings.Coordinators = cmp.Or(coordinators, settings.Coordinators, 1)
+	council, err := ReadCouncil(database.Get)
+	if err != nil {
+		return 0, 0, err
+	}
+	settings.Coordinators = cmp.Or(coordinators, council.Formed)
+	database.Put(councilKey, "")
 	encoded, err := proto.Marshal(settings)
 	database.Put(settingsKey, string(encoded))
 	return epoch >> 10, max(1, numberIn(stored)>>10), err

@@ -62,14 +62,15 @@ type line struct {
 	reports *Mailbox[pb.Report]
 	hangUp  context.CancelFunc
 
-	client      pb.CoordinatorClient // nil while the line is down
-	conn        net.Conn
-	roundTrip   time.Duration
-	whereabouts string
-	greeted     uint64 // the epoch of the last hello
-	heardAt     time.Time
-	triedAt     time.Time
-	greetedAt   time.Time
+	client       pb.CoordinatorClient // nil while the line is down
+	conn         net.Conn
+	roundTrip    time.Duration
+	whereabouts  string
+	coordinators []string // as it has last told
+	greeted      uint64   // the epoch of the last hello
+	heardAt      time.Time
+	triedAt      time.Time
+	greetedAt    time.Time
 }
 
 // NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
@@ -227,16 +228,19 @@ func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order)
 	if order.Epoch != 0 && !l.rank.Admit(order) {
 		return false
 	}
-	if len(order.Coordinators) > 0 && (line == l.current || l.current == nil) {
-		l.keep(order.Coordinators)
-		l.news.Coordinators = order.Coordinators
+	if order.Epoch != 0 {
+		l.current, l.relayed, l.orderedAt = line, order.Relayed, time.Now()
+	}
+	if len(order.Coordinators) > 0 {
+		line.coordinators = order.Coordinators
+	}
+	// A coordinator tells of a change once, and may come to conduct only later.
+	if len(line.coordinators) > 0 && (line == l.current || l.current == nil && len(order.Coordinators) > 0) && !slices.Equal(line.coordinators, l.news.Coordinators) {
+		l.keep(line.coordinators)
+		l.news.Coordinators = line.coordinators
 		l.tell()
 	}
-	if order.Epoch == 0 {
-		return false
-	}
-	l.current, l.relayed, l.orderedAt = line, order.Relayed, time.Now()
-	return true
+	return order.Epoch != 0
 }
 
 // Send gives a report to the conductor, and to another coordinator while the way to it is in doubt.

@@ -1,14 +1,28 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+)
 
 // Versions are those of the wire protocol that a program speaks: frames, reports, orders and the ledger's calls.
 //
-// Adding a protobuf field that may be ignored needs no new version. Anything else raises Newest.
+// Adding a protobuf field that may be ignored needs no new version. Anything else raises Newest. Oldest is then the one before,
+// in which a step goes on unless controls.Level of its plan's controls says otherwise.
 type Versions struct{ Oldest, Newest int }
 
 // Spoken are the versions of this program.
-var Spoken = Versions{Oldest: 10, Newest: 10}
+var Spoken = Versions{Oldest: 10, Newest: 10}.aheadBy(testLevels)
+
+// testLevels is set by the linker, in the test of an upgrade alone. The versions that it adds differ only in their numbers.
+var testLevels string
+
+func (v Versions) aheadBy(levels string) Versions {
+	if count, _ := strconv.Atoi(levels); count > 0 {
+		return Versions{Oldest: v.Newest + count - 1, Newest: v.Newest + count}
+	}
+	return v
+}
 
 const versionsFormat = "swarmweave/%d-%d"
 
