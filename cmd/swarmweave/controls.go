@@ -21,16 +21,27 @@ type controlFlags struct {
 	Dir string `required:"" type:"path" help:"The folder of any running coordinator."`
 }
 
-type pauseCommand struct{ controlFlags }
-
-func (c pauseCommand) Run(ctx context.Context) error {
-	return c.change(ctx, controls.Change{State: pb.Controls_STATE_PAUSED.Enum()}, "The run pauses before")
+// pauseFlags take a volunteer's folder too.
+type pauseFlags struct {
+	Dir string `default:"swarmweave-peer" type:"path" help:"A volunteer's folder, for that machine; or any running coordinator's, for the whole run."`
 }
 
-type resumeCommand struct{ controlFlags }
+type pauseCommand struct{ pauseFlags }
+
+func (c pauseCommand) Run(ctx context.Context) error {
+	if isPeers(c.Dir) {
+		return pauseVolunteer(ctx, c.Dir, true)
+	}
+	return controlFlags(c.pauseFlags).change(ctx, controls.Change{State: pb.Controls_STATE_PAUSED.Enum()}, "The run pauses before")
+}
+
+type resumeCommand struct{ pauseFlags }
 
 func (c resumeCommand) Run(ctx context.Context) error {
-	return c.change(ctx, controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}, "The run goes on with")
+	if isPeers(c.Dir) {
+		return pauseVolunteer(ctx, c.Dir, false)
+	}
+	return controlFlags(c.pauseFlags).change(ctx, controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}, "The run goes on with")
 }
 
 type stopCommand struct{ controlFlags }

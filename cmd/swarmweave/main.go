@@ -45,8 +45,8 @@ type commands struct {
 	Invite        inviteCommand        `cmd:"" help:"Print another invite for volunteers."`
 	Publish       publishCommand       `cmd:"" help:"Sign a folder of code for the run, so that volunteers need only the invite."`
 	Rekey         rekeyCommand         `cmd:"" help:"Replace the key that signs a run's code, or move it off the coordinators."`
-	Pause         pauseCommand         `cmd:"" help:"Hold a run before its next step. Trainers wait."`
-	Resume        resumeCommand        `cmd:"" help:"Let a paused or stopped run go on."`
+	Pause         pauseCommand         `cmd:"" help:"Take a volunteer's machine back at once, or hold a run before its next step."`
+	Resume        resumeCommand        `cmd:"" help:"Let a paused volunteer, or a paused or stopped run, go on."`
 	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`
 	Set           setCommand           `cmd:"" help:"Change a run's settings or its edition, from its next step on."`
 	Rollback      rollbackCommand      `cmd:"" help:"Show the steps that a stalled stage has lost, and with --yes give them up."`

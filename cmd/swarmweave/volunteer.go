@@ -18,6 +18,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/volunteer"
+	"github.com/commonweal/swarmweave/internal/volunteer/gpus"
 	"github.com/commonweal/swarmweave/internal/volunteer/launcher"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -33,6 +34,7 @@ type volunteerCommand struct {
 	// Off by default, as the run loses the machine outside them. Set them when its owner needs it at other times. The gain was
 	// not measured (journal/68-the-organisers-controls.md).
 	Hours volunteer.Hours `safeguard:"" placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
+	Yield bool            `default:"true" negatable:"" help:"Stop while another program, such as a game, uses the GPU heavily."`
 	monthlyFlag
 	BillingDay int `safeguard:"" default:"1" help:"The day of the month on which --monthly-gb begins anew."`
 	trainersFlag
@@ -52,6 +54,9 @@ func (i *inviteArgument) Decode(ctx *kong.DecodeContext) error {
 
 func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line, cli *kong.Context) error {
 	invite := cmp.Or(string(c.Given), c.Invite)
+	if invite == "" && len(c.Script) > 0 && (c.Script[0] == "pause" || c.Script[0] == "resume") {
+		return fmt.Errorf("that is a command of its own: `swarmweave %s`", strings.Join(c.Script, " "))
+	}
 	if invite == "" {
 		return errors.New("give the run's invite, which begins with invite1_, as the first argument, with --invite or in SWARMWEAVE_INVITE")
 	}
@@ -68,6 +73,9 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 		Finish: config.Handle.Finish,
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
 		Hours:  c.Hours, Resting: restIn(c.Dir), Log: log,
+	}
+	if v.Recalls = []volunteer.Recall{volunteer.Paused(c.Dir)}; c.Yield {
+		v.Recalls = append(v.Recalls, gpus.Watch(ctx, gpus.Find(ctx)))
 	}
 	stopWatching, err := c.watch(context.WithoutCancel(ctx), line)
 	if err != nil {

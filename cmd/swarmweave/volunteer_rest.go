@@ -3,12 +3,17 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/local"
+	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -44,4 +49,27 @@ func machineStatus(ctx context.Context, dir string) (trainer.Status, error) {
 		return status, nil
 	}
 	return status, err
+}
+
+// isPeers reports whether a folder has a peer's key, and is neither a coordinator's nor an archive's.
+func isPeers(dir string) bool {
+	_, notRuns := ledger.ReadAddress(dir)
+	_, notArchives := archivestore.Store{Dir: dir}.Stages()
+	_, noKey := identity.Load(dir)
+	return noKey == nil && notRuns != nil && notArchives != nil
+}
+
+func pauseVolunteer(ctx context.Context, dir string, isPaused bool) error {
+	if err := volunteer.SetPaused(dir, isPaused); err != nil {
+		return err
+	}
+	switch _, err := machineStatus(ctx, dir); {
+	case isPaused:
+		fmt.Println("`swarmweave volunteer` lets go of this machine within five seconds, until `swarmweave resume`.")
+	case err != nil:
+		fmt.Println("The pause is over, but no volunteer answers in this folder: start it again.")
+	default:
+		fmt.Println("The volunteer goes on.")
+	}
+	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A pause says until when the machine must rest, and why. With no reason, it may work.
+// A pause says until when the machine must rest, and why. The time is zero if it is not known. With no reason, it may work.
 type pause func(now time.Time) (until time.Time, why string)
 
 func (v Volunteer) hoursBegin(now time.Time) (until time.Time, why string) {
@@ -35,12 +35,18 @@ func (p pause) holds() bool {
 	return why != ""
 }
 
-func (v Volunteer) mustRest() bool { return pause(v.hoursBegin).holds() || pause(v.capEnds).holds() }
+func (v Volunteer) mustRest() bool {
+	return pause(v.hoursBegin).holds() || pause(v.capEnds).holds() || v.isRecalled()
+}
+
+func (v Volunteer) isRecalled() bool { return pause(v.recallEnds).holds() }
 
 // watchLimits stops some work when it is time to rest.
 func (v Volunteer) watchLimits(ctx context.Context, stop context.CancelCauseFunc) {
 	for ; ctx.Err() == nil; Sleep(ctx, lookEvery) {
-		if v.mustRest() {
+		if v.isRecalled() {
+			stop(errRecalled)
+		} else if v.mustRest() {
 			stop(errResting)
 		}
 	}
@@ -52,13 +58,21 @@ func (v Volunteer) tell(why string, when time.Time) (over func()) {
 	if v.Resting == nil {
 		return func() {}
 	}
-	v.Resting(why + " " + when.Format(untilFormat))
+	if !when.IsZero() {
+		why += " " + when.Format(untilFormat)
+	}
+	v.Resting(why)
 	return func() { v.Resting("") }
 }
 
 // await reports whether ctx is still live once a pause is over.
 func (v Volunteer) await(ctx context.Context, p pause) bool {
-	if until, why := p(time.Now()); why != "" && ctx.Err() == nil {
+	switch until, why := p(time.Now()); {
+	case why == "" || ctx.Err() != nil:
+	case until.IsZero():
+		v.Log.Info(why)
+		defer v.tell(why, until)()
+	default:
 		v.Log.Info(why, "until", until.Format(untilFormat))
 		defer v.tell(why+"; back", until)()
 	}

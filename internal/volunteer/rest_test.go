@@ -93,3 +93,14 @@ func TestStatusTellsOfAnInstallation(t *testing.T) {
 		}
 	})
 }
+
+func TestARecallWaitsForNoStepAndTheMachineIsBackAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(untilInterrupted), time.Now()
+		m.Finish = func() { time.Sleep(30 * time.Second) }
+		m.Recalls = []Recall{func() string {
+			return map[bool]string{true: "a game"}[time.Since(began) >= time.Minute && time.Since(began) < 5*time.Minute]
+		}}
+		m.want(t, 10*time.Minute, "trains 0s", "left 1m5s", "trains 5m0s", "left 10m32s")
+	})
+}

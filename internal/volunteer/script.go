@@ -9,11 +9,15 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 )
 
 // goodbyeTakes is how long a script has to end after it is interrupted, in which it may still save a state.
 const goodbyeTakes = 30 * time.Second
+
+// markVariable begins the variable by which a script's processes are known.
+const markVariable = "STARTED_BY_SWARMWEAVE="
 
 // A Script is a trainer in a process of its own.
 type Script struct {
@@ -38,13 +42,19 @@ func (s Script) Run(ctx context.Context) error {
 	defer output.flush()
 	cmd := exec.CommandContext(ctx, s.Command[0], s.Command[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.WaitDelay, cmd.SysProcAttr = s.Env, output, output, goodbyeTakes, ownGroup()
-	mark := "STARTED_BY_SWARMWEAVE=" + rand.Text()
+	mark := markVariable + rand.Text()
 	cmd.Env = append(cmd.Environ(), mark)
 	cmd.Dir, cmd.Cancel = s.Dir, func() error { return interrupt(cmd.Process) }
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	defer tether(cmd.Process, mark)()
+	end := sync.OnceFunc(tether(cmd.Process, mark))
+	defer end()
+	defer context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), errRecalled) {
+			time.AfterFunc(hurriedEnd, end)
+		}
+	})()
 	if err := cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind
 		return err
 	}

@@ -1,5 +1,5 @@
 // Package volunteer keeps a peer and its trainer at work: it starts both, starts them again after a failure, and
-// stops them outside the machine's hours and before its month's traffic is used up.
+// stops them outside the machine's hours, before its month's traffic is used up, and when its owner wants it back.
 //
 // The two come and go together. A peer that stayed while its trainer was down would have a round wait for it.
 package volunteer
@@ -38,6 +38,7 @@ type Volunteer struct {
 	// Ask and then Prepare, unless they are nil, come before each start of the peer.
 	Ask, Prepare func(ctx context.Context) error
 	Hours        Hours
+	Recalls      []Recall
 	// Allowance is nil on a line without a cap.
 	Allowance *allowance.Allowance
 	// Resting, unless it is nil, is told why no peer runs and until when, and an empty text when that is over.
@@ -70,12 +71,12 @@ func IsFatal(err error) bool {
 // ErrStopped is from a Prepare that has failed, and need not be tried again.
 var ErrStopped = errors.New("the run is stopped")
 
-var errResting = errors.New("the machine's hours or its month's traffic are over")
+var errResting = errors.New("the machine must rest")
 
 // Run returns when the trainer has finished, the organiser has stopped the run, ctx ends, or the peer fails.
 func (v Volunteer) Run(ctx context.Context) error {
 	defer v.keepCounting()()
-	for backoff := firstBackoff; v.await(ctx, v.capEnds); {
+	for backoff := firstBackoff; v.await(ctx, v.capEnds) && v.await(ctx, v.recallEnds); {
 		err := v.prepareAndWork(ctx)
 		failed, isFailure := errors.AsType[failure](err)
 		switch {
@@ -164,13 +165,16 @@ func (v Volunteer) work(ctx context.Context) error {
 // train returns nil unless the trainer has failed by itself, in a run that goes on.
 func (v Volunteer) train(ctx context.Context) error {
 	v.Log.Info("starting the trainer")
-	training, interrupt := context.WithCancel(context.WithoutCancel(ctx))
-	defer interrupt()
+	training, interrupt := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer interrupt(nil)
 	defer context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), errRecalled) {
+			defer time.AfterFunc(hurriedFinish, func() { interrupt(errRecalled) }).Stop()
+		}
 		if v.Finish != nil {
 			v.Finish()
 		}
-		interrupt()
+		interrupt(context.Cause(ctx))
 	})()
 	err := runPastHangs(training, v.Train, v.away, v.Log)
 	if ctx.Err() != nil {

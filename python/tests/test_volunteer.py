@@ -2,6 +2,7 @@ import os
 import subprocess
 import sys
 
+import pauses
 import swarmweave
 from swarmweave.daemon import binary
 
@@ -44,3 +45,8 @@ def test_one_line_trains_through_a_crash_until_the_organiser_stops_the_run(tmp_p
         assert "began after step 3" in log
         assert (log.count("the trainer failed"), "Traceback" in log) == (1, False), log
         assert "the organiser has ended the run" in log
+
+
+def test_a_volunteer_that_pauses_and_resumes_costs_a_pipeline_no_step():
+    found = pauses.trial(volunteers=5, pauses=1, seed=1)
+    assert (len(found.let_go_s), found.aborts, found.short_steps) == (1, [], 0) and found.steps > 1

@@ -6,10 +6,8 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
-	"time"
 )
 
 const visibleVariable = "CUDA_VISIBLE_DEVICES"
@@ -17,6 +15,7 @@ const visibleVariable = "CUDA_VISIBLE_DEVICES"
 // A GPU is one that a trainer may use.
 type GPU struct {
 	index, uuid string
+	slot        string // its index as the driver counts
 	bytes       uint64
 	// name is what the volunteer calls it, if anything. Only CUDA knows which GPU a number means.
 	name string
@@ -26,18 +25,11 @@ type GPU struct {
 
 // Find lists those that CUDA_VISIBLE_DEVICES names. Without that it lists all, but for any that seems meant for a display.
 func Find(ctx context.Context) []GPU {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-	defer cancel()
-	query := exec.CommandContext(ctx, "nvidia-smi", "--query-gpu=index,uuid,memory.total", "--format=csv,noheader,nounits")
-	query.WaitDelay = time.Second
-	table, err := query.Output()
-	if err != nil {
-		return nil // there is no driver, or no GPU
-	}
+	all := parse(ask(ctx, "--query-gpu=index,uuid,memory.total", "--format=csv,noheader,nounits"))
 	if visible, isSet := os.LookupEnv(visibleVariable); isSet {
-		return named(numbered(parse(string(table)), os.Getenv("CUDA_DEVICE_ORDER")), visible)
+		return named(numbered(all, os.Getenv("CUDA_DEVICE_ORDER")), visible)
 	}
-	return large(parse(string(table)))
+	return large(all)
 }
 
 // parse leaves out a GPU that tells no memory, as one that shares the host's does.
@@ -45,7 +37,7 @@ func parse(table string) (all []GPU) {
 	for row := range strings.Lines(strings.ReplaceAll(table, ",", " ")) {
 		var gpu GPU
 		if _, err := fmt.Sscan(row, &gpu.index, &gpu.uuid, &gpu.bytes); err == nil {
-			gpu.bytes <<= 20
+			gpu.slot, gpu.bytes = gpu.index, gpu.bytes<<20
 			all = append(all, gpu)
 		}
 	}
