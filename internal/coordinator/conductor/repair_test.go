@@ -172,6 +172,34 @@ func TestAKeyThatAlwaysMisweighsIsNamedAndAbortsFewSteps(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatClaimsGreatSpeedAndDripsIsFenced(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	liar := s.peers[1].hand
+	liar.Stalls, liar.ComputeS = true, 1e-4
+	s.beginStep()
+	began := s.now
+	for cell := uint32(1); s.receipts == nil && cell < 50; cell++ {
+		liar.account.Counted, s.outcome = []uint32{0, cell * uint32(min(1, liar.Owes()))}, nil
+		s.partner.hand.Sightings = []*pb.Sighting{{Id: 2, Microbatches: cell}}
+		liar.Sightings = []*pb.Sighting{{Id: partnerID, Backward: true, Microbatches: cell}}
+		s.play(5*time.Second, s.holding)
+	}
+	s.outcome = s.receipts[0]
+	if s.checkWhole(2); s.now.Sub(began) > 3*scriptedDeadline {
+		t.Errorf("the step takes %v", s.now.Sub(began))
+	}
+}
+
+func TestNoClaimOfSlownessHoldsAStepForOverTenDeadlines(t *testing.T) {
+	s := newPipelineScript(t, 3)
+	for end := s.now.Add(11 * scriptedDeadline); s.receipts == nil && s.now.Before(end); s.outcome = nil {
+		s.play(time.Second, s.holding)
+	}
+	if s.receipts == nil || s.receipts[1].Cause != string(step.Overdue) {
+		t.Errorf("the receipts are %v", s.receipts)
+	}
+}
+
 func TestASwallowerIsFencedAndThenBenchedForAFewSteps(t *testing.T) {
 	s := newSwiftScript(t, 3)
 	swallower := s.peers[1].hand

@@ -88,7 +88,7 @@ func newScript(t *testing.T, links ...float32) *script {
 
 const partnerID = 1000
 
-// newPipelineScript is the first stage of two. The other's only peer takes hours, so the first's verdict waits.
+// newPipelineScript is the first stage of two. The other's only peer takes ten deadlines, so the first's verdict waits.
 func newPipelineScript(t *testing.T, peers int) *script {
 	s := newScript(t, slices.Repeat([]float32{fastLink}, peers)...)
 	s.config.Settings.Stages, s.config.Settings.Pipeline = 2, &pb.Pipeline{Microbatches: 60}

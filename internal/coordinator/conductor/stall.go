@@ -12,7 +12,9 @@ const (
 	// A step may get no further for this many times what it should take in all, and for a deadline.
 	patience = 3
 	// Whatever that is, there is time to find a worker that holds it up, and to repair that.
-	leastPatience, mostPatience = 20 * time.Second, time.Hour
+	leastPatience = 20 * time.Second
+	// One peer's word for its slowness gains it so many deadlines at most.
+	mostDeadlines = 10
 	// If nothing is queued and nothing moves for this long, and for three trips, some worker must be swallowing microbatches.
 	leastStall = 8 * time.Second
 )
@@ -21,16 +23,18 @@ const (
 type stall struct {
 	moves     int
 	movedAt   time.Time
-	excusedAt time.Time // when a stage last had no trainer, or a worker was suspected
+	excusedAt time.Time // when it last was not computing with trainers in all stages, or a worker was suspected
 	// These go by the rates of that time, as a trainer that hangs seems ever slower.
 	limit, patience time.Duration
 	suspects        int // so far
 }
 
 func (c *commons) noteMove(now time.Time, p *passage, moves int) {
-	thrice := func(s float64) time.Duration { return seconds(min(patience*s, mostPatience.Seconds())) }
+	deadline, microbatches := c.stages[0].deadline, c.shapeOf(p).Microbatches
+	mostS := max(mostDeadlines*deadline.Seconds(), patience*float64(microbatches+len(c.stages))*p.roster.UsualS)
+	thrice := func(s float64) time.Duration { return seconds(min(patience*s, mostS)) }
 	p.stall.moves, p.stall.movedAt, p.stall.limit = moves, now, max(leastStall, thrice(p.roster.TripS))
-	p.stall.patience = max(leastPatience, c.stages[0].deadline, thrice(p.roster.TakesS(c.shapeOf(p).Microbatches)))
+	p.stall.patience = max(leastPatience, deadline, thrice(p.roster.TakesS(microbatches)))
 }
 
 func (c *commons) holders(p *passage) []crew.Holder {
@@ -43,7 +47,7 @@ func (c *commons) holders(p *passage) []crew.Holder {
 	})
 }
 
-// watchStall has a worker fenced that holds the oldest step up, if another can do its work. A neighbour may be denying what
+// watchStall has a worker fenced that holds the oldest step up, or lets it only trickle, if another can do its work. A neighbour may be denying what
 // that one has sent, so if the step stalls again it is the neighbour's turn.
 func (c *Conductor) watchStall(now time.Time) {
 	p := c.oldest()
@@ -59,10 +63,12 @@ func (c *Conductor) watchStall(now time.Time) {
 	if moves != p.stall.moves || !p.isComputing() || p.stall.movedAt.IsZero() {
 		c.noteMove(now, p, moves)
 	}
-	if p.lacksTrainers() {
+	if p.lacksTrainers() || !p.isComputing() || p.stall.excusedAt.IsZero() {
 		p.stall.excusedAt = now
 	}
-	if now.Sub(latest(p.stall.movedAt, p.stall.excusedAt, c.bornAt)) <= limit {
+	since := latest(p.stall.excusedAt, c.bornAt)
+	isDripping := now.Sub(since) > 2*p.stall.patience
+	if now.Sub(latest(p.stall.movedAt, since)) <= limit && !isDripping {
 		return
 	}
 	suspect, isFound := crew.WhoStalls(holders)

@@ -59,6 +59,8 @@ type Roster struct {
 	Stages [][]step.Candidate
 	// Rate is in microbatches a second, and TripS what one takes through all stages and back, with short queues.
 	Rate, TripS float64
+	// UsualS is what a microbatch takes a trainer. No one peer's word can lengthen it.
+	UsualS float64
 
 	shares map[uint64]float64 // of their stages' rates
 }
@@ -75,7 +77,8 @@ func (r *Roster) TakesS(microbatches int) float64 {
 
 // Muster takes a step's crews and their peers, by stage.
 func Muster(now time.Time, crews []*Crew, peers [][]Peer, terms Terms) Roster {
-	r, usualS := Roster{Rate: mostRate, shares: map[uint64]float64{}}, usualComputeS(peers)
+	usualS := usualComputeS(peers)
+	r := Roster{Rate: mostRate, UsualS: usualS, shares: map[uint64]float64{}}
 	for stage, crew := range crews {
 		line := crew.lineUp(peers[stage], terms.Mixes)
 		candidates := crew.muster(now, line, terms, usualS)
@@ -83,7 +86,7 @@ func Muster(now time.Time, crews []*Crew, peers [][]Peer, terms Terms) Roster {
 		for i, c := range candidates {
 			if crew.Stints[c.Peer].mayWork && !c.IsReserve {
 				_, serviceS := crew.capacity(line[i], terms, usualS)
-				rate, busy = rate+c.Rate, busy+max(1, c.Rate*serviceS)
+				rate, busy = rate+c.Rate, busy+min(max(1, c.Rate*serviceS), 2) // one in its trainer, and one on its link
 			}
 		}
 		if rate > 0 {
