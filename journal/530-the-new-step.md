@@ -1,7 +1,7 @@
 # The new step: one table, made of the ledger
 
-`internal/step` is the leader's side and `internal/step/worker` a stage worker's. Only `lab step` runs them so far.
-[531](531-searching-the-step.md) has the search, [532](532-what-a-death-costs.md) the timings, and [533](533-wiring-the-step-in.md) the way into the product.
+`internal/step` is the leader's side and `internal/step/worker` a stage worker's.
+[531](531-searching-the-step.md) has the search, [532](532-what-a-death-costs.md) the timings, and [533](533-wiring-the-step-in.md) how the product runs them.
 
 ## The problem
 

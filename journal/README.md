@@ -278,7 +278,8 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The new step: one table, made of the ledger](530-the-new-step.md)
 - [Searching and simulating the new step](531-searching-the-step.md)
 - [What a death costs the new step](532-what-a-death-costs.md)
-- [Wiring the new step in](533-wiring-the-step-in.md)
+- [How the new step is wired in](533-wiring-the-step-in.md)
+- [Who works in a step, and how much](630-who-works-and-how-much.md)
 - [Trying to break the new step](600-breaking-the-step.md)
 - [The storms of protocol 10](601-the-storms-of-protocol-10.md)
 - [Attacking the arguments](603-attacking-the-arguments.md)

@@ -17,7 +17,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A sound peer can still be left out of a step](sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
-- [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
@@ -783,6 +782,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A sound ledger on a slow disk was taken for damaged](a-busy-ledger-passes-for-damaged.md)
 - [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)
 - [An honest member that was alone is refused as absurd once its partner falters](a-lone-members-true-scale-stays-absurd.md)

@@ -1,11 +1,13 @@
 # A microbatch can be dealt a third time
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** a model reading [the project's records](a-new-leader-deals-a-third-time.md) (K104).
 
 **How it shows.** A new leader may not know of an earlier deal, and after a blackout a step is dealt afresh.
 
-**Not tried yet.** Store each repeat in the ledger before it is dealt. The step would then go without that microbatch, or abort, where it now counts once in every stage.
+**Fix.** [Every deal is in the ledger](../530-the-new-step.md) before anybody hears of it, so no leader deals afresh. A cell is dealt again as often as its worker is lost, and counts once.
 
-**Test.** `TestANewLeaderDoesNotDealALostRepeatAgain` is expected to fail.
+**Test.** `TestALostWorkerCostsNoStepAndNoSentence`, and the search of the step.
+
+**Cost.** One more write in each step, and one for each repair.

@@ -107,7 +107,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestAMemberOnARoughLineHasItsResultNearTheFloor` |
 | K102 | fixed | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) |  |
 | K103 | assumed | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) |  |
-| K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | `TestANewLeaderDoesNotDealALostRepeatAgain` |
+| K104 | fixed | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) |  |
 | K105 | fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
 | K107 | fixed | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) |  |
