@@ -10,7 +10,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](a-rough-line-gets-its-result-late.md)
-- [One worker's slow downlink holds a pipeline with overlap up](a-slow-downlink-holds-a-pipeline-up.md)
 - [Two kinds of seed fail with overlap or a bound on the noise](seeds-with-overlap-or-noise-fail.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](a-wiped-stage-waits-for-the-organiser.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
@@ -782,6 +781,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [One worker's slow downlink holds a pipeline with overlap up](a-slow-downlink-holds-a-pipeline-up.md)
 - [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A sound ledger on a slow disk was taken for damaged](a-busy-ledger-passes-for-damaged.md)
 - [Beside weightless founders, a second input after a NaN is ignored](a-retry-beside-abstainers-is-ignored.md)

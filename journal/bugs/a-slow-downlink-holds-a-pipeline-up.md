@@ -1,6 +1,6 @@
 # One worker's slow downlink holds a pipeline with overlap up
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** [the simulator's bad volunteers](../670-judging-the-new-step.md#one-bad-volunteer).
 
@@ -8,4 +8,8 @@
 
 **Cause.** Not traced. The worker is dealt only 9 of 100 microbatches, which its link could take in 5 s. They take 19 s, in which it also fetches the last result and takes the next step's parcels.
 
-**Test.** `TestAWorkerOnATrickleOfADownlinkCostsLittleMoreThanItsShare` is expected to fail.
+**Fix.** One of [the later rules for shedding](../630-who-works-and-how-much.md#shedding) brought it under the test's limit of three. Which one was not traced.
+
+**Test.** `TestAWorkerOnATrickleOfADownlinkCostsLittleMoreThanItsShare`.
+
+**Cost.** Such steps still take 2.8 times as long as calm ones.

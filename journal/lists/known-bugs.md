@@ -138,4 +138,3 @@ The proofs and later finds that are not fixed.
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [In a stage of two, the guard can abort a step and blame an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md) | no test |
-| [One worker's slow downlink holds a pipeline with overlap up](../bugs/a-slow-downlink-holds-a-pipeline-up.md) | `TestAWorkerOnATrickleOfADownlinkCostsLittleMoreThanItsShare` |

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Each of these has a volunteer that is bad for good, of which nobody is told. The times are simulated.
@@ -98,10 +97,10 @@ func TestOneBadVolunteerCostsLittleMoreThanItsShare(t *testing.T) {
 
 func TestAWorkerOnATrickleOfADownlinkCostsLittleMoreThanItsShare(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-slow-downlink-holds-a-pipeline-up", "times the calm")
 	calm := playTroupe(t, true)
-	if times := float64(playTroupe(t, true, func(s troupe) { s[1][1].down.rate /= 50 })) / float64(calm); times > 3 {
-		t.Errorf("steps take %.2f times the calm ones", times)
+	times := float64(playTroupe(t, true, func(s troupe) { s[1][1].down.rate /= 50 })) / float64(calm)
+	if t.Logf("steps take %.2f times the calm ones", times); times > 3 {
+		t.Error("that is over 3")
 	}
 }
 
