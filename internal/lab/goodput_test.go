@@ -10,11 +10,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
-// What the faults cost is a score, and not a promise, so steps may abort here.
 func TestFaultsMeetWorkersAtTheirWorstMomentsAndAJoinerPaysForItsState(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
 	printed, err := labRun(t, "worst-moments-12.yaml", out).CombinedOutput()
+	mustHavePassed(t, printed, err)
 	report := mustOnlyHaveAborted(t, out, printed, err)
 	events := testkit.Must(history.Read(filepath.Join(out, history.FileName)))
 	find := func(kind history.Kind, name string, fromS float64) int {

@@ -57,8 +57,8 @@ func runBadVolunteers(t *testing.T, flags ...string) (check.Report, []byte) {
 	out := t.TempDir()
 	printed, err := labRun(t, "bad-volunteers-16.yaml", out, flags...).CombinedOutput()
 	report := mustOnlyHaveAborted(t, out, printed, err)
-	// A step aborts if one stage loses a share of its microbatches, or weighs them falsely. A lying owner does neither.
-	spoilt := []uint64{11} // by the kill
+	// A step may abort if a trainer weighs its microbatches falsely, or spoils those of others. What is only lost is repaired.
+	var spoilt []uint64
 	for _, bad := range report.Misbehaved {
 		if bad.With != scenario.Lies {
 			spoilt = append(spoilt, bad.BadRounds...)

@@ -241,7 +241,7 @@ func (p *part) stillAsks(atS float64) bool {
 		case e.AtS > atS:
 		case e.Receipt != nil || e.Code == trainer.CodeBadInput:
 			return false
-		case e.Op == trainer.OpAverage:
+		case e.Op == trainer.OpAverage || p.handIns[0].Serial > 0: // who contributes asks for the outcome apart
 			answeredS = e.AtS
 		}
 	}

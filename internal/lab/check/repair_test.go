@@ -106,3 +106,18 @@ func TestARepairMayPassTheDeadlineButNotTheHardEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAContributorThatIsLeftOutMustBeTold(t *testing.T) {
+	for _, isTold := range []bool{false, true} {
+		r := newRepair(t, 4)
+		r.remove(history.FaultFired, "", 0)
+		if isTold {
+			r.add(history.Event{
+				Kind: history.Reply, AtS: startS(2) + 5, Name: "uni-2", ID: idOf("uni-2"), Step: 2, Op: trainer.OpResult, Code: trainer.CodeSuspended,
+			})
+		}
+		if got := r.judge(t).Violations; slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.NotTold }) == isTold {
+			t.Errorf("told: %v, got %v", isTold, got)
+		}
+	}
+}
