@@ -37,7 +37,7 @@ Four fifths of the processor time are now in the coder itself, and under a tenth
 A result is still decoded twice for a trainer that names its output: once for its norm, before the commit, and once after. That is a tenth of the time.
 
 A peer borrows up to eight cores, where it borrowed four, and the two changes were not timed apart. The timed build also read and copied plain vectors on eight.
-Plain rounds of 160 MB then took 1.39, 1.24 and 1.26 s against 2.15, 1.22 and 1.23, and a tenth more processor time, so those passes are back on four. That was not timed again.
+Plain rounds of 160 MB then took 1.39, 1.24 and 1.26 s against 2.15, 1.22 and 1.23, and a tenth more processor time, so those passes are back on four, as is the inspection of a coded run's input. Neither was timed again.
 The simulator's plain and coded rounds have the same fingerprints as before, in 75 runs.
 
 ## Slices still follow links alone
