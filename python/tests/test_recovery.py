@@ -103,3 +103,30 @@ def test_a_pipeline_goes_on_from_an_archive_alone_at_its_place_in_the_data(swarm
     receipts = [receipt for receipt in swarm.receipts() if receipt.stage == 0]
     assert [r.microbatches for r in receipts[:2] + receipts[-2:]] == [test_overlap.MICROBATCHES] * 2 + [4] * 2
     assert [r.microbatches_before for r in receipts] == [sum(r.microbatches for r in receipts[:i]) for i in range(8)]
+
+
+def test_running_trainers_of_a_pipeline_go_on_though_its_log_has_gone_back(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
+    peers, works = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], []
+
+    def join(peer):
+        peer.wait_for(peers=1)
+        return stage_of(peer, overlap=False)
+
+    def train_until(last):
+        def work(stage):
+            while stage.next_step <= last:
+                works.append(stage.step())
+
+        together(work, stages)
+
+    stages = together(join, peers)
+    train_until(2)
+    restart(swarm, keep_image)
+    train_until(6)
+    before = swarm.receipts()
+    restart(swarm, put_image_back)
+    recover(swarm)
+    assert swarm.receipts() == before
+    train_until(9)
+    assert [(r.step, r.aborted) for r in swarm.receipts() if r.stage == 0] == [(step, "") for step in range(1, 10)]
