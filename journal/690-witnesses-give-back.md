@@ -45,4 +45,4 @@ The place in the data is that of the last proof or the last deal that a witness 
 Receipts that no witness has count as pruned, so their members' credit is lost. In a stage of over 256, only an archive has more than a group's excerpt.
 
 **Tests.** On real processes, three coordinators go back over an edition and a rewind, and the running trainers end on the bytes that one process computes. A pipeline whose ledger goes back to before its recipe goes on from an archive alone, with new peers, at the same place in its data.
-Six tests in Go cover an absent witness and its deal, a damaged receipt, a gap, a revocation after a restore, a fork, and an archive with three old images.
+Another goes on under its running trainers. Six tests in Go cover an absent witness and its deal, a damaged receipt, a gap, a revocation after a restore, a fork, and an archive with three old images.

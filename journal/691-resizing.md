@@ -32,6 +32,6 @@ Each run goes from one to three, five and three, sheds its leader and its founde
 | The leader: after each command that adds, at each first copy and at each last vote; and one that stays, at the first removal | 238 | 0 | 10.5 |
 | The lone one as it reopens, a follower after the command, each joiner at its copy or its vote, and one that goes | 250 | 0 | 5.1 |
 
-Each row is one run. The 10.5 s is a kill between the two votes. All peers ended with just the three addresses. The lone coordinator's first disk was then started at its old address, and decided nothing.
+Each row is one run, before the new step was wired in. The 10.5 s is a kill between the two votes. All peers ended with just the three addresses. The lone coordinator's first disk was then started at its old address, and decided nothing.
 
 **A wrong guess.** I took the reopening for cheap. With a full ledger of 502 MB it took 18.8 s, as it copied the file and verified it eight times. It now links the file and verifies it twice, in 3.3 s. Those are single runs at a load of 60 to 90, where a plain restart took 6.0 and 9.6 s.

@@ -1,6 +1,6 @@
 # Nobody at the controls
 
-**Problem.** Five scripted trials of ordinary events left `009f696a` waiting for a person. A wait is a bug unless only a person has the evidence. Each was run again on real processes, once.
+**Problem.** Five scripted trials of ordinary events left `009f696a` waiting for a person. A wait is a bug unless only a person has the evidence. The first four were run again on real processes, once each, before the new step was wired in.
 
 | Trial | Now |
 | --- | --- |
