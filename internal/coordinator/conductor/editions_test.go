@@ -68,6 +68,15 @@ func TestAStageSaysForWhoseSettingsItWaits(t *testing.T) {
 	}
 }
 
+// Newcomers get no seat before their recipe is accepted, so nothing else would end that wait.
+func TestAStageWhoseMembersAreAllGoneSaysHowItsEditionGetsSettings(t *testing.T) {
+	c, now := afterAMinute(&pb.Controls{Version: 1, Edition: &pb.Edition{Number: 1}})
+	c.AwaitSettings(map[uint64]conductor.Poll{1: {Stages: []uint32{1}}})
+	if why := c.Glance(now).Stages[1].Awaits; !strings.Contains(why, "(none is here)") || !strings.Contains(why, "swarmweave set --recipe-from") {
+		t.Errorf("it waits, as %q", why)
+	}
+}
+
 func TestAHaltedStepIsOfTheNewEditionThoughThePlanThatResumesBeginsLater(t *testing.T) {
 	book := plans.Open([]*pb.Plan{
 		{Version: 1, FirstStep: 2, Controls: &pb.Controls{Version: 1, Coming: &pb.Edition{Number: 1}}},

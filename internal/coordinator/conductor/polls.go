@@ -41,7 +41,7 @@ func (s *stage) whyNoSettings(now time.Time) string {
 		return fmt.Sprintf("edition %d has accepted no trainer, and has refused that of %s (%.400s): mend the script, or go back to an earlier edition with `swarmweave set --edition NUMBER`",
 			edition.GetNumber(), v.name, v.last.Refusal)
 	}
-	if len(s.seats) == 0 || now.Sub(s.openedAt) < scriptsStartWithin {
+	if len(s.seats) == 0 && edition.GetNumber() == 0 || now.Sub(s.openedAt) < scriptsStartWithin {
 		return ""
 	}
 	if edition.GetAuthor() != 0 {
@@ -72,7 +72,7 @@ func (s *stage) describeVotes() string {
 		}
 		all = append(all, word+" from "+strings.Join(names, ", "))
 	}
-	return strings.Join(all, "; ")
+	return cmp.Or(strings.Join(all, "; "), "none is here")
 }
 
 func (c *commons) firstRefused() *volunteer {
