@@ -81,7 +81,7 @@ func (c *Conductor) turnPassages(now time.Time) {
 		if p := c.passageOf(work.Key()); p != nil && work.Shape == c.shapeOf(p) {
 			p.work, p.openedAt = work, cmp.Or(p.openedAt, now)
 		} else {
-			work.Doom(step.Abort{Cause: step.Cancelled, Detail: "the run's recipe was replaced while the step was open"})
+			work.Doom(step.Abort{Cause: step.Cancelled, Detail: "the run's recipe or its history was replaced while the step was open"})
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (c *commons) noteMove(now time.Time, p *passage, moves int) {
 func (c *commons) holders(p *passage) []crew.Holder {
 	return each(p.seats, func(seat step.SeatView) crew.Holder {
 		holder := crew.Holder{SeatView: seat}
-		if v := c.volunteers[seat.Peer]; v.last.GetLife() == seat.Incarnation {
+		if v := c.volunteers[seat.Peer]; v != nil && v.last.GetLife() == seat.Incarnation {
 			holder.Sightings = p.accountOf(v).GetSightings()
 		}
 		return holder
