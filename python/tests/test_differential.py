@@ -29,6 +29,15 @@ def test_a_swarm_computes_what_one_process_does(draw):
     assert play(draw) == "passed"
 
 
+def test_faults_in_two_neighbouring_stages_at_once_leave_the_weights_of_one_plain_process():
+    from differential import repairs
+
+    struck = [("nan", "backward"), ("freeze", "forward"), ("kill", "contribution")]
+    strikes = [repairs.Strike(fault, phase, (0, 1)) for fault, phase in struck]
+    receipts = repairs.play(replace(repairs.DRAW, peers=4, stages=2, noise=True), strikes)
+    assert {repair.fault for receipt in receipts for repair in receipt.repairs} >= {"refusal", "failure", "absence"}
+
+
 def test_options_that_exclude_each_other_are_declined_by_name():
     assert play(replace(DRAWS[4], local_steps=2)) == "declined"
 
