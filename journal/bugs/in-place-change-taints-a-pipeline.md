@@ -8,8 +8,8 @@
 
 **Cause.** The weights were checked only after the swarm's own errors.
 
-**Fix.** They are checked after any error of the passes. If they have changed, the step aborts, and the trainer loads them again and goes on.
+**Fix.** They are checked after any error of the passes. If they have changed, its sum is void, and the trainer loads them again and goes on.
 
-**Test.** Python: `test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_fail`.
+**Test.** Python: `test_nothing_counts_of_a_replica_whose_weights_change_amid_its_microbatches`.
 
 **Cost.** None.

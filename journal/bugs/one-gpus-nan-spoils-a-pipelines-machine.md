@@ -6,7 +6,7 @@
 
 **How it shows.** That fix does not cover pipelines.
 
-A NaN in an activation or a loss costs only its microbatch. One that arises in a backward pass has the machine's hand-in refused.
+A NaN in an activation or a loss costs only its microbatch. One that arises in a backward pass has the machine's contribution refused. [Its stage's other machines then compute its microbatches](../661-a-stage-that-repairs.md), so the step aborts only if there is none, or if the data causes the NaN.
 
 **Why it stays.** By then the later stages have added that microbatch to their sums, and cannot take it out. Leaving it, or its GPU, out of this stage alone makes the stages' sets differ, which aborts the step just the same. The stage would have to be dealt that microbatch again.
 

@@ -13,6 +13,6 @@ The step then aborts, as for any replica that worked on other weights.
 
 **What lost.** To hand in with that sketch would be a vote, and would tie a stage of two. The true sketch of the changed weights may be within the tolerance.
 
-**Test.** `test_a_step_aborts_if_a_replicas_weights_change_amid_its_microbatches`.
+**Test.** `test_nothing_counts_of_a_replica_whose_weights_change_amid_its_microbatches`.
 
-**Cost.** The step, and two steps of probation. A trainer that [died before it had checked](changed-replica-dies-unchecked.md) was fixed later.
+**Cost.** The step, and two steps of probation. A trainer that [died before it had checked](changed-replica-dies-unchecked.md) was fixed later, and since then `Stage` [needs no abort](../661-a-stage-that-repairs.md#weights-that-change-amid-a-step).

@@ -92,7 +92,9 @@ class Sitting:
         if self._is_unchecked and not self.has_changed:
             with self.basis.in_place():
                 weights = self.basis.weights()
-            self.has_changed, self._is_unchecked = not self.basis.is_intact(weights), False
+            self._is_unchecked = False
+            if not self.basis.is_intact(weights):
+                self.has_changed = True
         return not self.has_changed
 
     def conclude(self) -> None:
@@ -171,7 +173,8 @@ class Sitting:
         with self._lane.beside():
             flags = [self.passes.flags(task.event, task.fields) for task in tasks]
             files = [task.parcel.copy_out() for task in tasks]
-            self.has_changed = self.has_changed or not all(map(self.basis.is_intact, used.values()))
+            if not all(map(self.basis.is_intact, used.values())):
+                self.has_changed = True
         if self.has_changed:
             self._line.hang_up()  # which gives the sum up
             return False
