@@ -49,7 +49,7 @@ type Volunteer struct {
 // A failure is a trainer's, which a new start may mend.
 type failure struct {
 	error
-	counted bool // it was in some step's average
+	counted bool // it had weight in some step's average
 }
 
 type fatal struct{ error }
@@ -185,7 +185,7 @@ func (v Volunteer) train(ctx context.Context) error {
 	case status.Stopped:
 		v.Log.Info("the organiser has ended the run", "after_step", status.Step-1)
 	case err != nil:
-		return failure{err, status.CountedSteps > 0}
+		return failure{err, status.CountedWeight > 0}
 	default:
 		v.Log.Info("the trainer has finished")
 	}

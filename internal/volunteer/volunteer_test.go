@@ -100,7 +100,8 @@ func TestATrainerThatFailsIsStartedAgain(t *testing.T) {
 		want   []string
 	}{
 		"ever later":                 {trainer.Status{}, []string{"trains 0s", "left 0s", "trains 1s", "left 1s", "trains 3s", "left 3s"}},
-		"at once if it had counted":  {trainer.Status{CountedSteps: 1}, []string{"trains 0s", "left 0s", "trains 1s", "left 1s", "trains 2s", "left 2s"}},
+		"at once if it had counted":  {trainer.Status{CountedSteps: 1, CountedWeight: 1}, []string{"trains 0s", "left 0s", "trains 1s", "left 1s", "trains 2s", "left 2s"}},
+		"unless it gave no sample":   {trainer.Status{CountedSteps: 3}, []string{"trains 0s", "left 0s", "trains 1s", "left 1s", "trains 3s", "left 3s"}},
 		"but not if the run is over": {trainer.Status{Stopped: true}, []string{"trains 0s", "left 0s"}},
 	} {
 		t.Run(name, func(t *testing.T) {
