@@ -29,7 +29,7 @@ def test_a_swarm_computes_what_one_process_does(draw):
     assert play(draw) == "passed"
 
 
-def test_faults_in_two_neighbouring_stages_at_once_leave_the_weights_of_one_plain_process():
+def test_faults_in_two_neighbouring_stages_at_once_leave_the_weights_of_one_process():
     from differential import repairs
 
     struck = [("nan", "backward"), ("freeze", "forward"), ("kill", "contribution")]

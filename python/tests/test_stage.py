@@ -1,5 +1,6 @@
 import collections
 import contextlib
+import copy
 import threading
 import time
 
@@ -8,7 +9,7 @@ import torch
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import Part, Stage, activation_bytes
+from swarmweave.torch import Ends, Part, Stage, activation_bytes
 from swarmweave.torch.passes import Passes
 from swarmweave.torch.ties import Outsiders
 
@@ -208,3 +209,57 @@ def test_an_answer_that_the_peer_refuses_is_an_error_only_if_that_goes_on(swarm_
     assert [bool(stage.step().receipt) for _ in range(5)] == [False, False, True, False, False]
     with pytest.raises(swarmweave.BadInput):
         stage.step()
+
+
+class Tied(Ends):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(4, 4)
+
+    def forward(self, x):
+        return self.layer(x).tanh()
+
+    def end(self, x):
+        return x @ self.layer.weight
+
+
+class Lost(Exception):
+    pass
+
+
+def test_a_rings_stages_are_repaired_after_all_others_have_contributed(swarm_of, together):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=6, activation_bytes=1000, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    model, inputs = nn.Sequential(Tied(), nn.Linear(4, 4)), torch.randn(7, 6, 2, 4)
+    mishaps = {(3, 0): threading.Lock(), (5, 1): threading.Lock()}
+
+    def build(number):
+        return Part(module := copy.deepcopy(model[number]), torch.optim.SGD(module.parameters(), lr=0.3))
+
+    def train(peer):
+        def call(op, plainly=peer.client.call, **request):
+            mishap = op == "contribute" and mishaps.get((request["step"], request["state"]["stage"]))
+            if mishap and mishap.acquire(blocking=False):
+                time.sleep(1)
+                raise Lost
+            return plainly(op, **request)
+
+        peer.client.call, works = call, []
+        peer.wait_for(peers=2)
+        stage = Stage(peer, build, lambda step, at: (inputs[step, at],) * 2, nn.MSELoss(), max_grad_norm=0.2)
+        while stage.steps < 6:
+            with contextlib.suppress(Lost):
+                works.append(stage.step())
+        return works, stage.part.module.state_dict()
+
+    ends, optimizer = together(train, peers), torch.optim.SGD(model.parameters(), lr=0.3)
+    for step in range(1, 7):
+        optimizer.zero_grad()
+        nn.functional.mse_loss(model[0].end(model(inputs[step])), inputs[step]).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 0.2)
+        optimizer.step()
+        done = [work for works, _ in ends for work in works if work.step == step and work.receipt]
+        assert sorted(at for work in done for at in work.microbatches + work.ends) == sorted([*range(6)] * 3)
+    assert {(receipt.step, receipt.stage) for receipt in swarm.receipts() if receipt.repairs} >= mishaps.keys()
+    for works, weights in ends:
+        torch.testing.assert_close(weights, model[works[-1].stage].state_dict())

@@ -26,7 +26,7 @@ class Draw:
     hook: str | None = None
     codec: str | None = None
     most_graphs: int | None = None
-    noise: bool = False  # a stage draws random numbers, so a repair cannot use what its neighbours have kept
+    noise: bool = False  # each pass of a stage multiplies its output by a random number, as dropout does
     overlap: bool = False
     local_steps: int | None = None
     global_batch: int | None = None

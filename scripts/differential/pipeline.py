@@ -55,7 +55,7 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
             for one in counted[stage]:
                 allowed = [task.flat(state.model), *guesses.get((one.life, stage), [])]
                 require_weights(one.note, allowed, f"{one.life.name} in step {step}")
-                _check_neighbours(draw, one.note, passes)
+                _check_neighbours(draw, one, passes)
         is_rewound = any(r["step"] == step - 1 and r["rolled_back_to"] is not None for r in receipts)
         guesses = {
             (life, stage): _guesses(
@@ -79,6 +79,7 @@ def _redo(draw: Draw, state: State, life: Life, note: Json, batch: dict[str, Ten
         given = torch.tensor(note["input"], dtype=getattr(torch, draw.autocast or "float32"), requires_grad=True)
     with task.autocast(draw):
         output = layer(batch | {"hidden": given})
+        output["hidden"] = output["hidden"] * note.get("factor", 1)
     if "gradient" in note and note["stage"] == draw.stages - 1:
         task.summed_loss(output, batch["labels"]).backward()
     elif "gradient" in note:
@@ -105,16 +106,21 @@ def _counted(receipt: Json, passes: list[Pass], lives: list[Life]) -> list[Pass]
     return counted
 
 
-def _check_neighbours(draw: Draw, note: Json, passes: list[list[Pass]]) -> None:
+def _check_neighbours(draw: Draw, own: Pass, passes: list[list[Pass]]) -> None:
+    note = own.note
     for name, stage in (("input", note["stage"] - 1), ("gradient", note["stage"] + 1)):
         if 0 <= stage < draw.stages:
             others = [one for one in passes[stage] if one.note["number"] == note["number"]]
-            sent = [x.float() for one in others if (x := one.output if name == "input" else one.answer) is not None]
-            least = min(
-                (float(((torch.tensor(note[name]) - x).norm() / x.norm()).nan_to_num(1)) for x in sent), default=1
-            )
+            if name == "gradient" and draw.noise:  # it must have been made for this very output
+                others = [one for one in others if _apart(one.note["input"], own.output) <= NOISE[draw.codec]]
+            sent = [x for one in others if (x := one.output if name == "input" else one.answer) is not None]
+            least = min((_apart(note[name], x) for x in sent), default=1)
             where = f"stage {note['stage']} in step {note['step']}"
             require(least <= NOISE[draw.codec], f"the {name} of {where} is {least:.1e} from one process's")
+
+
+def _apart(noted: list[float], sent: Tensor) -> float:
+    return float(((torch.tensor(noted) - sent.float()).norm() / sent.float().norm()).nan_to_num(1))
 
 
 def _mean(state: State, passes: list[Pass]) -> Gradient:

@@ -2,8 +2,8 @@
 
     PYTHONPATH=scripts .venv/bin/python -m differential.repairs --victims 1 2
 
-No step may abort or lack a microbatch, and the weights must be those of one plain process. With overlap they must be
-those of one process that makes the same guesses.
+No step may abort or lack a microbatch, and the weights must be those of one plain process. With overlap, a codec or
+noise, that process is told the trainers' guesses, rounding and random numbers.
 """
 
 import argparse
@@ -125,7 +125,7 @@ def play(draw: Draw, strikes: Sequence[Strike], keep: Path | None = None) -> lis
                 volunteers.close()
             require(not (why := [(r.step, r.aborted) for r in receipts if r.aborted]), f"steps have aborted: {why}")
             pipeline.check(draw, [dataclasses.asdict(receipt) for receipt in receipts], volunteers.lives())
-            if not (draw.overlap or draw.codec):
+            if not (draw.overlap or draw.codec or draw.noise):
                 check_ends(draw, volunteers.lives(), one_plain_process(draw))
         except Exception:
             if keep:

@@ -222,11 +222,12 @@ def with_a_stage(script: Script) -> None:
             step, number = divmod(int(output["index"][0]) // task.ROWS, task.MICROBATCHES)
             seen = {"stage": stage, "step": step, "number": number, "weights": task.flat(layer).tolist()}
             seen["input"] = inputs[0]["hidden"].tolist()
+            if draw.noise:
+                seen["factor"] = factor = 0.5 + torch.rand(()).item()
+                output["hidden"] = output["hidden"] * factor
             script.note("pass", **seen)
             if output["hidden"].requires_grad:
                 output["hidden"].register_hook(functools.partial(note_way_back, seen))
-            if draw.noise:
-                torch.rand(())
             if number == 0:
                 script.dawdle(step)
             trap.reach("forward", step, output["hidden"])
