@@ -30,6 +30,7 @@ def test_a_state_has_what_a_comparison_needs(tmp_path):
         part.update(to_save=True)
         states.append(saved(part, tmp_path / name))
     (before, _), (after, notes) = states
+    assert "coarse" not in notes
     assert notes["frozen"].keys() == {"0.weight", "0.bias"}
     assert notes["statistics"].keys() == {"1.running_mean", "1.running_var", "1.num_batches_tracked"}
     rest = after.keys() - notes["frozen"].keys() - notes["statistics"].keys()
@@ -38,3 +39,11 @@ def test_a_state_has_what_a_comparison_needs(tmp_path):
 
     part.load(str(tmp_path / "before"))
     assert saved(part, tmp_path / "loaded")[1]["moves"] == {}  # its author could have claimed any
+
+
+def test_the_weights_of_an_update_in_16_bits_are_marked(tmp_path):
+    model = nn.Linear(8, 8, bias=False)
+    part = Part(model, torch.optim.Muon(model.parameters()))
+    model(torch.eye(8)).square().mean().backward()
+    part.update()
+    assert saved(part, tmp_path / "state")[1]["coarse"] == {"weight": True}

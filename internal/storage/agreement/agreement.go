@@ -25,6 +25,8 @@ type notes struct {
 	Frozen map[string]bool `json:"frozen"`
 	// Statistics do not follow from the results, and need only be finite.
 	Statistics map[string]bool `json:"statistics"`
+	// Coarse tensors are updated in 16 bits, whatever they are stored in. What earlier steps rounded outlasts a falling rate.
+	Coarse map[string]bool `json:"coarse"`
 	// Moves has the root mean square of what the last step changed in a tensor.
 	Moves map[string]float64 `json:"moves"`
 }

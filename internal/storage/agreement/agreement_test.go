@@ -26,9 +26,9 @@ func sound(values int) state {
 	dice := rand.New(rand.NewPCG(1, 2))
 	s := state{tensors: map[string][]float32{}, count: 7, metadata: map[string]string{
 		"optimizer": `{"lr": 0.0012345678, "name": "v1.5", "most": Infinity, "epoch": 123456789}`,
-		NotesKey:    `{"frozen": {"base": true}, "statistics": {"mean": true}, "moves": {"w": 1e-3, "v": 1e-3, "still": 0}}`,
+		NotesKey:    `{"frozen": {"base": true}, "statistics": {"mean": true}, "coarse": {"muon": true}, "moves": {"w": 1e-3, "v": 1e-3, "still": 0, "muon": 0}}`,
 	}}
-	for _, name := range []string{"w", "v", "base", "mean", "still", "other"} {
+	for _, name := range []string{"w", "v", "base", "mean", "still", "other", "muon"} {
 		for range values {
 			s.tensors[name] = append(s.tensors[name], float32(dice.NormFloat64()))
 		}
@@ -77,6 +77,8 @@ func TestOnlyRoundingAgrees(t *testing.T) {
 		"a tenth of a step":                 {shift("w", move/10), ""},
 		"rounding at a rate of zero":        {shift("still", 1e-6), ""},
 		"rounding of a tensor with no note": {shift("other", 1e-5), ""},
+		"coarse rounding at a rate of zero": {shift("muon", 1e-3), ""},
+		"more than coarse rounding":         {shift("muon", 3e-3), `"muon" is`},
 		"other statistics":                  {shift("mean", 5), ""},
 		"a rate's eighth digit":             {edit("678", "679"), ""},
 		"a skipped step":                    {shift("w", move), `"w" is 0.001 apart`},

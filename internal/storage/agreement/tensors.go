@@ -38,6 +38,9 @@ func (n notes) compareTensors(own, theirs safetensors.Tensor) error {
 	if !isKnown {
 		floor *= unknownMove
 	}
+	if n.Coarse[own.Name] {
+		floor = max(floor, floors["F16"])
+	}
 	d := distance{valueFloor: outlier * floor}
 	if err := d.measure(own, theirs); err != nil || n.Statistics[own.Name] {
 		return err

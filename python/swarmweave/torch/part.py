@@ -290,7 +290,7 @@ class Part:
         return {
             "frozen": {name: True for name, weight in weights.items() if id(weight) in frozen},
             "statistics": {name: True for name, weight in weights.items() if id(weight) in statistics},
-        }
+        } | ({"coarse": dict.fromkeys(self.parameters(), True)} if self.arithmetic in ("bfloat16", "float16") else {})
 
     def _take_kernels(self, file: Any) -> None:
         """Comes before a load, which puts the optimizer's counts where its kernels want them."""
