@@ -312,6 +312,8 @@ type Tensor struct {
 	Buffer bool `json:"buffer,omitempty"`
 	// TiedNames are the other names of a weight that several layers share.
 	TiedNames []string `json:"tied_names,omitempty"`
+	// SentValues is how many values it has in the vector, if that is not its size.
+	SentValues uint64 `json:"sent_values,omitempty"`
 }
 
 // A Run is the answer to a recipe that was accepted.

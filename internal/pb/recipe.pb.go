@@ -169,8 +169,10 @@ type Tensor struct {
 	// The other names of a tied weight. A file has it under only one.
 	TiedNames []string `protobuf:"bytes,7,rep,name=tied_names,json=tiedNames,proto3" json:"tied_names,omitempty"`
 	// Only of the organiser's first weights: see package firstweights.
-	Digests       []byte `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"`
-	TypeInFile    string `protobuf:"bytes,9,opt,name=type_in_file,json=typeInFile,proto3" json:"type_in_file,omitempty"`
+	Digests    []byte `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"`
+	TypeInFile string `protobuf:"bytes,9,opt,name=type_in_file,json=typeInFile,proto3" json:"type_in_file,omitempty"`
+	// How many values it has in the vector, if that is not its size.
+	SentValues    uint64 `protobuf:"varint,700,opt,name=sent_values,json=sentValues,proto3" json:"sent_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Tensor) GetTypeInFile() string {
 		return x.TypeInFile
 	}
 	return ""
+}
+
+func (x *Tensor) GetSentValues() uint64 {
+	if x != nil {
+		return x.SentValues
+	}
+	return 0
 }
 
 type RecipeReply struct {
@@ -1067,7 +1076,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06_since\"=\n" +
 	"\n" +
 	"TensorList\x12/\n" +
-	"\atensors\x18\x01 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"\xee\x01\n" +
+	"\atensors\x18\x01 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"\x90\x02\n" +
 	"\x06Tensor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
@@ -1079,7 +1088,9 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
 	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
-	"typeInFile\"\xb0\x02\n" +
+	"typeInFile\x12 \n" +
+	"\vsent_values\x18\xbc\x05 \x01(\x04R\n" +
+	"sentValues\"\xb0\x02\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +

@@ -110,6 +110,7 @@ func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 		for _, t := range given.Tensors {
 			stage.Tensors = append(stage.Tensors, &pb.Tensor{
 				Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName, Buffer: t.Buffer, TiedNames: t.TiedNames,
+				SentValues: t.SentValues,
 			})
 		}
 		message.Stages = append(message.Stages, stage)

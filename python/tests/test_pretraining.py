@@ -14,7 +14,7 @@ from transformers import LlamaForCausalLM
 
 import swarmweave
 from life import serving
-from swarmweave.torch import Optimizer, Stage, sample_at
+from swarmweave.torch import Optimizer, Stage, sample_at, usage
 from swarmweave.train import loops, organiser, settings
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
@@ -134,6 +134,17 @@ def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, over
         assert organiser.held_out_loss(job, model) == pytest.approx(loss, rel=0.05)
     else:
         assert all((found[name] - w).norm() < 1e-3 * (w - first[name]).norm() for name, w in wanted.items())
+
+
+def test_short_vectors_learn_through_an_edition(run):
+    given = {"shorter": 4, "overlap": True, "microbatches": 1, "rows": 4}
+    run.train(until=2, **given, steps=1000)
+    job = run.train(**given, steps=24)
+    dense, part = job.new_model(), run.wrappers[0].part
+    assert run.peers[0].status().values - usage.extra_values(part) < dense.num_parameters() / 3
+    assert organiser.held_out_loss(job, part.module) < 0.8 * organiser.held_out_loss(job, dense)
+    with pytest.raises(swarmweave.Error, match="shorter needs stages = 1"):
+        job_of(run.folder, shorter=4, stages=2)
 
 
 def test_tokens_are_not_counted_in_steps_of_another_size(run):

@@ -58,6 +58,8 @@ func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {
 			differences = append(differences, fmt.Sprintf("it freezes %.120q, which the run trains", tensor.Name))
 		case !tensor.Frozen && wanted.Frozen:
 			differences = append(differences, fmt.Sprintf("it trains %.120q, which the run freezes", tensor.Name))
+		case tensor.SentValues != wanted.SentValues:
+			differences = append(differences, fmt.Sprintf("it sends %.0f values for %.120q, in place of %.0f", sent(tensor), tensor.Name, sent(wanted)))
 		}
 	}
 	for _, tensor := range theirs.Tensors {

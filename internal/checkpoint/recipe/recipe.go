@@ -204,13 +204,16 @@ func size(tensor *pb.Tensor) float64 {
 	return values
 }
 
+// sent is how many values a trained tensor has in the vector.
+func sent(tensor *pb.Tensor) float64 { return cmp.Or(float64(tensor.SentValues), size(tensor)) }
+
 func alignment(run *pb.Settings) int { return allreduce.LayoutOf(run, vector.ChunkValues).Alignment() }
 
 // count is the length of a stage's vector. It is a float so that no shape can overflow it.
 func count(stage *pb.Recipe_Stage, alignment int) (values float64) {
 	aligned := func() float64 { return math.Ceil(values/float64(alignment)) * float64(alignment) }
 	for _, tensor := range trained(stage) {
-		values = aligned() + size(tensor)
+		values = aligned() + sent(tensor)
 	}
 	if stage.ExtraValues > 0 {
 		values = aligned() + float64(stage.ExtraValues)

@@ -9,6 +9,7 @@ from .optimizer import Optimizer
 from .part import Ends, Part
 from .passes import Loss, Work, mean_loss
 from .sampler import Sampler, sample_at
+from .short import ShortVectors
 from .stage import Stage
 
 __all__ = [
@@ -19,6 +20,7 @@ __all__ = [
     "Optimizer",
     "Part",
     "Sampler",
+    "ShortVectors",
     "Stage",
     "Work",
     "activation_bytes",

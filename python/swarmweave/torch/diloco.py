@@ -16,7 +16,7 @@ from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
 from . import arithmetic, checkpoint, factor, lookahead, recipe, rehearsal, seal
-from .joined import Optimizers, Schedulers, identity, is_torchs, join, members, name_of
+from .joined import Optimizers, Schedulers, identity, is_vetted, join, members, name_of
 from .optimizer import Optimizer
 from .part import Part
 from .wrapper import Wrapper
@@ -306,6 +306,6 @@ class DiLoCo(Wrapper):
 
 def _masters(inner: torch.optim.Optimizer) -> set[str]:
     """The keys under which every weight's state that has them holds a copy of it. torch's own classes step none."""
-    weights = [w for member in members(inner) if not is_torchs(member) for w in checkpoint.parameters_of(member)]
+    weights = [w for member in members(inner) if not is_vetted(member) for w in checkpoint.parameters_of(member)]
     copies = [(set(inner.state.get(weight, {})), set(factor.masters(inner, weight))) for weight in weights]
     return {key for _, keys in copies for key in keys} - {key for own, keys in copies for key in own - keys}

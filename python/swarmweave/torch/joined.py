@@ -167,8 +167,9 @@ def hooks_of(optimizer: Optimizer) -> list[dict[int, Any]]:
     return [getattr(member, kind) for member in members(optimizer) for kind in kinds]
 
 
-def is_torchs(stepper: Any) -> bool:
-    return all(type(member).__module__.startswith("torch.") for member in members(stepper))
+def is_vetted(stepper: Any) -> bool:
+    """torch's own classes and `ShortVectors` need no rehearsal."""
+    return all(type(each).__module__.startswith(("torch.", "swarmweave.torch.short")) for each in members(stepper))
 
 
 def name_of(stepper: Any) -> str:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import torch
 
 from . import arithmetic, checkpoint, factor
-from .joined import hooks_of, is_torchs
+from .joined import hooks_of, is_vetted
 from .part import Part
 from .passes import seeded
 from .rehearsal import twin, twin_on, unread_rates
@@ -36,7 +36,7 @@ def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> No
     divisor = max(total_weight, arithmetic.norm(own.values()) / part.max_grad_norm if part.max_grad_norm else 0)
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
     # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
-    count = BUCKETS if is_torchs(optimizer) else 1
+    count = BUCKETS if is_vetted(optimizer) else 1
     with seeded(part.updates, weights[0].device), arithmetic.updating(weights):
         for bucket in (weights[first::count] for first in range(count)):
             moved = {w: copies[w] for w in bucket if w in copies and (w in own or optimizer.state.get(w))}

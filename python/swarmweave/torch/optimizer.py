@@ -26,6 +26,7 @@ class Optimizer(Wrapper):
     Making one brings the model, the optimizer and the scheduler to the swarm's current step, and so does every `step`.
     The model's own weights count only if they are the run's first. `weight` is for a `step` that is given none.
     The optimizer and the scheduler may each be a list, as of Muon for the matrices and AdamW for the rest.
+    With `ShortVectors` for the matrices, far fewer values travel.
     `max_grad_norm` clips the average. `settings` are anything else that all the run's trainers must agree on.
 
     With `global_batch`, `step` gathers gradients until the swarm's weights add up to about that. With `overlap_until`,
@@ -61,6 +62,7 @@ class Optimizer(Wrapper):
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)
         self.part.max_grad_norm, self.part.is_outer = max_grad_norm, self._is_outer
+        self.part.may_shorten = not self._is_outer
         # A hook may clip by value. That none does is said too, as only an older run may lack the setting.
         self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []

@@ -19,7 +19,7 @@ import torch
 from ..errors import Error, WrongRecipe
 from ..messages import Json, Run
 from ..peer import Peer
-from . import rehearsal, setups, usage, vetting
+from . import rehearsal, setups, short, usage, vetting
 from .checkpoint import SWITCHES, parameters_of
 from .joined import identity, members, name_of, owned_groups
 from .part import Part, ends_of
@@ -72,6 +72,8 @@ def dials(part: Part) -> Dials:
 
 def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     """The recipe of a part. One whose state is never `saved` may keep anything in it."""
+    if (sent := short.sent_values(part.optimizer)) and not part.may_shorten:
+        raise Error("ShortVectors works only in swarmweave.torch.Optimizer: give the matrices to Muon here")
     if (key := identity(part.optimizer)) not in _first_settings:
         _check_usable(part)
         if saved:
@@ -93,6 +95,7 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": bases[name]} if name in bases else {})
         | ({} if name in trained or isinstance(weight, torch.nn.Parameter) else {"buffer": True})
+        | ({"sent_values": sent[weight]} if weight in sent else {})
         | ({"tied_names": sorted(tied[name])} if tied.get(name) else {})
         for name, weight in part.weights().items()
     ]

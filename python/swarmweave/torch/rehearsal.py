@@ -19,7 +19,7 @@ from torch.utils._pytree import tree_leaves
 from ..errors import Error
 from . import arithmetic, checkpoint
 from .factor import masters
-from .joined import Joined, identity, is_torchs, members, name_of
+from .joined import Joined, identity, is_vetted, members, name_of
 from .undo import note_draws
 
 if TYPE_CHECKING:
@@ -47,7 +47,7 @@ def check_state(part: Part) -> None:
     """Raises if the state cannot be saved, now or after a step. It steps a copy of each group's smallest tensors."""
     with Path(os.devnull).open("wb") as nowhere:
         part.save(nowhere)
-        if is_torchs(part.optimizer) and is_torchs(part.scheduler):
+        if is_vetted(part.optimizer) and is_vetted(part.scheduler):
             return
         rehearsed = None
         # One that cannot be copied, or that needs all its tensors, shows nothing here.
@@ -95,7 +95,7 @@ def unread_rates(part: Part) -> set[int]:
     """Finds the groups whose update does not follow their rate. It uses values that are the same for every trainer."""
     if (key := identity(part.optimizer)) not in _unread:
         found: set[int] = set()
-        if not is_torchs(part.optimizer):
+        if not is_vetted(part.optimizer):
             with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
                 changes = (_changes(part, smallest, factor) for factor in (1, 0.25))
                 for index, (whole, less) in enumerate(zip(*changes, strict=True)):
@@ -107,7 +107,7 @@ def unread_rates(part: Part) -> set[int]:
 
 def now_unread_rates(part: Part) -> set[int]:
     """Adds the groups whose rate makes no difference at all to the next step. Raises if no rehearsal can tell."""
-    if is_torchs(part.optimizer):
+    if is_vetted(part.optimizer):
         return set()
     with warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
         with contextlib.suppress(Exception):  # it may need all its tensors
@@ -134,7 +134,7 @@ def _without_effect(part: Part, choose: Choice) -> set[int]:
 
 def undoes_changes(part: Part) -> bool:
     """Whether a step takes back what was done to the weights, and to their copies in its state, since the last one."""
-    if not is_torchs(part.optimizer):
+    if not is_vetted(part.optimizer):
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
             pairs = zip(_after_shift(part, SHIFT), _after_shift(part, 0), strict=True)
             return any((shifted - plain).abs().mean() < LEAST_SHARE * SHIFT for shifted, plain in pairs)

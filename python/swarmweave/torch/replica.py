@@ -22,6 +22,7 @@ from . import edition, recipe, rehearsal, second, usage
 from .desk import Desk
 from .lookahead import Lookahead
 from .part import Part
+from .residuals import Residuals
 from .saver import Saver
 from .seal import FROZEN, TRAINED, Seal
 from .twice import Twice, rehearse_schedule
@@ -92,6 +93,8 @@ class Replica:
         self.false_guesses = 0  # counts the lookaheads by a gradient that did not count, which may have been absurd
         # Counts the refused hand-ins, and the loads that replace weights which may have been wrong while in use.
         self.doubts = 0
+        self._roundings = 0  # those of the doubts that a replay has raised, which on unlike processors any does
+        self._residuals = Residuals()
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
         self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
@@ -377,14 +380,16 @@ class Replica:
         rehearse_schedule(self.part)
         self.part.own_weight = weight
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
-        hand_in = holding.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
+        offer = self._residuals.offer(self.part, weight, (self.doubts - self._roundings, self.part.edition))
+        hand_in = holding.enter_context(self.peer.packed({**usage.to_average(self.part), **offer.short}, weight, loss))
         hand_in["learning_rate_factor"] = self.part.local_factor
 
         def average() -> Json:
             with holding:
                 try:
                     # A coded result is decoded into the input's memory, so no other copy of it is made.
-                    reply = self.call("average", step=step, sketch=sketch, output=hand_in.get("input"), **hand_in)
+                    request = hand_in | {"step": step, "sketch": sketch, "output": hand_in.get("input")}
+                    reply = self._residuals.hand_in(offer, functools.partial(self.call, "average", **request))
                 except BadInput as error:
                     self.peer.client.call("result", step=step, checks=True)  # or the trainer would compute it again
                     raise Dropped(f"this peer's gradient is left out: {error}") from error
@@ -503,7 +508,7 @@ class Replica:
             departure.statistics.restore(self.part)
             self.loads = departure.loads
         else:
-            self.doubts += 1
+            self.doubts, self._roundings = self.doubts + 1, self._roundings + 1
 
     def _save_now(self, **request: Any) -> None:
         file = self.part.to_save()

@@ -89,7 +89,7 @@ def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     for data in on_host(sums):
         for block_sum in np.frombuffer(data, np.float32).reshape(-1, COLUMNS):
             columns += block_sum
-    mixing = _random("columns", VALUES * COLUMNS).reshape(VALUES, COLUMNS)
+    mixing = pattern("columns", VALUES * COLUMNS).reshape(VALUES, COLUMNS)
     return np.asarray((mixing * columns).sum(axis=1))
 
 
@@ -159,17 +159,17 @@ def _add_rows(block: torch.Tensor, index: int) -> torch.Tensor:
 
 @functools.cache
 def _factors_of_many(first: int, count: int, device: torch.device) -> torch.Tensor:
-    factors = [_random(f"block {index}", BLOCK // COLUMNS) for index in range(first, first + count)]
+    factors = [pattern(f"block {index}", BLOCK // COLUMNS) for index in range(first, first + count)]
     return torch.from_numpy(np.stack(factors)[:, None]).to(device)
 
 
 @functools.cache
 def _factors(name: str, count: int, device: torch.device) -> torch.Tensor:
-    return torch.from_numpy(_random(name, count)).to(device)
+    return torch.from_numpy(pattern(name, count)).to(device)
 
 
 @functools.cache
-def _random(name: str, count: int) -> np.ndarray:
+def pattern(name: str, count: int) -> np.ndarray:
     """Random numbers of either sign, and of sizes from 0.5 to 1.5: mere signs would let equal rows cancel.
 
     They come from a hash, since no generator of torch's gives the same numbers on every device and version.

@@ -18,13 +18,14 @@ from .carried import Survey
 from .fingerprint import Sums, fingerprint, hashed, sums
 from .joined import hooks_of, members, name_of
 from .part import Part
+from .short import ShortVectors
 from .undo import Undo, note_draws
 
 # A bucket has so many weights, or one tensor. Its copy, with gradients and state, is all the memory that this takes.
 BUCKET_VALUES = 1 << 24
 # These update each tensor by itself. A subclass may not.
 NAMES = "ASGD Adadelta Adafactor Adagrad Adam AdamW Adamax Muon NAdam RAdam RMSprop Rprop SGD"
-PER_TENSOR = {getattr(torch.optim, name, None) for name in NAMES.split()}
+PER_TENSOR = {getattr(torch.optim, name, None) for name in NAMES.split()} | {ShortVectors}
 
 MOST_UNLIKE_MAKINGS = 2  # that pass for mishaps, where a hook may be drawing from an iterator
 CARRYING_HOOK = (

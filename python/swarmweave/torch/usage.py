@@ -15,7 +15,7 @@ from .. import vectors
 from ..errors import WrongRecipe
 from ..messages import Json, Run
 from ..peer import Peer
-from . import setups
+from . import arithmetic, setups, short
 from .norms import BLOCK
 from .part import Part
 
@@ -61,13 +61,29 @@ def reading_average(peer: Peer, reply: Json, part: Part) -> Iterator[None]:
     They are checked at the end, so that a fingerprint which is taken within is that of the right ones.
     """
     into = part.gradients() | {"": _blocks(sum(_counts(part)))}
-    peer.unpack(reply["result"], into)
+    shorts = _room_for_short(part)
+    peer.unpack(reply["result"], into | shorts)
+    _expand(shorts, into, part)
     _take(into, part)
     yield
-    peer.confirm(reply["result"], into, reply["result_sum"])
+    peer.confirm(reply["result"], into | shorts, reply["result_sum"])
+    _expand(shorts, into, part)
     has_others = not math.isclose(reply["receipt"]["weight"], part.own_weight, rel_tol=1e-6)
     for estimate, average in zip(part.estimates, _take(into, part), strict=True):
         estimate.follow(average.flatten(), has_others=has_others)
+
+
+def _room_for_short(part: Part) -> dict[str, torch.Tensor]:
+    sent, parameters = short.sent_values(part.optimizer), part.parameters()
+    return {name: p.new_empty(sent[p], dtype=torch.float32) for name, p in parameters.items() if p in sent}
+
+
+def _expand(shorts: dict[str, torch.Tensor], into: dict[str, torch.Tensor], part: Part) -> None:
+    owners, parameters = short.shortened(part.optimizer), part.parameters()
+    with arithmetic.updating(list(owners)):
+        for name, values in shorts.items():
+            owner, group = owners[parameters[name]]
+            into[name].copy_(owner.bases(parameters[name], group).expand(values))
 
 
 def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:

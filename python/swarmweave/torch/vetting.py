@@ -17,7 +17,7 @@ from ..errors import Error
 from . import rehearsal, sketch, twice
 from .digest import extended
 from .fingerprint import fingerprint
-from .joined import is_torchs, members, name_of
+from .joined import is_vetted, members, name_of
 from .part import Part
 from .passes import seeded
 from .undo import Undo
@@ -40,7 +40,7 @@ Fresh = Callable[[], Part]  # gives the optimizer and the scheduler as they were
 
 def check(part: Part) -> None:
     """Raises if sound replicas would not stay one model. torch's own optimizers are known to."""
-    is_known = is_torchs(part.optimizer) and twice.has_own_step(part.optimizer)
+    is_known = is_vetted(part.optimizer) and twice.has_own_step(part.optimizer)
     if (is_known and not part.scheduler) or any(weight.is_meta for weight in part.parameters().values()):
         return
 
@@ -135,7 +135,7 @@ def _attributes(part: Part) -> str:
     """A digest of the places where a count could hide."""
     steppers = [*members(part.optimizer), *members(part.scheduler)]
     own = [{k: v for k, v in vars(each).items() if k not in NOT_HIDDEN and "_hooks" not in k} for each in steppers]
-    shared = [value for each in steppers if not is_torchs(each) for value in vars(type(each)).values()]
+    shared = [value for each in steppers if not is_vetted(each) for value in vars(type(each)).values()]
     for function in filter(inspect.isfunction, [*shared, *rehearsal.lambdas_of(part.scheduler)]):
         with contextlib.suppress(ValueError):  # a variable has no value yet
             outer = inspect.getclosurevars(inspect.unwrap(function))

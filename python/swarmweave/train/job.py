@@ -11,7 +11,7 @@ from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedConfig
 
 from ..errors import Error
-from ..torch import Part, causal_lm, sample_at
+from ..torch import Part, ShortVectors, causal_lm, sample_at
 from ..torch.activations import Codec
 from ..torch.joined import join
 from . import hollow, text
@@ -119,12 +119,13 @@ class Job:
         return part
 
     def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.Optimizer, LRScheduler | None]:
-        """Norms and biases do not decay. Muon takes only the hidden matrices, and leaves the rest to AdamW."""
+        """Norms and biases do not decay. Muon takes the hidden matrices, short vectors all, and AdamW the rest."""
         settings, weights = self.settings, [weight for weight in module.parameters() if weight.requires_grad]
         spared = {id(weight) for weight in weights if weight.dim() <= 1}
         spared |= set() if self.decays_by_shape else _norms_and_biases(module)
         hidden = _hidden_matrices(module) - spared if settings.optimizer == "muon" else set()
-        decaying = [w for w in weights if id(w) not in spared and id(w) not in hidden]
+        short = {id(weight) for weight in weights if weight.dim() == 2} - spared if settings.shorter > 1 else set()
+        decaying = [w for w in weights if id(w) not in spared and id(w) not in hidden and id(w) not in short]
         groups: list[dict[str, Any]] = [
             {"params": decaying, "weight_decay": settings.weight_decay},
             {"params": [w for w in weights if id(w) in spared], "weight_decay": 0.0},
@@ -135,6 +136,8 @@ class Job:
                 raise Error(f'optimizer = "muon" needs torch 2.9 or later, and this is {torch.__version__}')
             rate, decay = settings.learning_rate, settings.weight_decay  # scaled so, both suit AdamW too
             optimizers.append(torch.optim.Muon(matrices, rate, decay, adjust_lr_fn="match_rms_adamw"))
+        if matrices := [w for w in weights if id(w) in short]:
+            optimizers.append(ShortVectors(matrices, settings.learning_rate, settings.weight_decay, settings.shorter))
         if groups := [group for group in groups if group["params"]]:
             optimizers.append(torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True))
         return join(optimizers, [LambdaLR(each, lambda updates: settings.rate_share(updates)) for each in optimizers])

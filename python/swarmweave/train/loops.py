@@ -40,7 +40,7 @@ def train(job: Job, peer: Peer) -> None:
     try:
         loop(job, peer, device)
     except WrongRecipe as refusal:
-        if "optimizer.0.params is" not in str(refusal) or job.settings.optimizer != "adamw":
+        if "optimizer.0.params is" not in str(refusal) or job.settings.optimizer != "adamw" or job.settings.shorter > 1:
             raise
         job.decays_by_shape = True
     if job.decays_by_shape:  # out here, as the refusal would keep the first model in memory

@@ -92,6 +92,9 @@ class Settings:
     warmup_tokens: Annotated[int, _whole(0)] = 0
     decay_tokens: Annotated[int, _whole(0)] = 0
     optimizer: Annotated[str, _one_of("adamw", "muon")] = "adamw"
+    # Off by default, as a step then learns less than Muon's. Set it if averaging is most of a step: at 8, a loss took
+    # 1.4 times the steps, each with an eighth of the bytes (journal/702-short-vectors.md).
+    shorter: Annotated[int, _whole(1)] = 1
     final_share: Annotated[float, SHARE] = 0.1
     weight_decay: Annotated[float, NUMBER] = 0.1
     betas: Annotated[tuple[float, float], BETAS] = (0.9, 0.95)
@@ -228,6 +231,8 @@ def _parse(given: dict[str, Any]) -> Settings:
         raise Error('schedule = "wsd" goes with decay_steps or decay_tokens: give both, or neither')
     if settings.stages == 1 and settings.codec != "none":
         raise Error("codec is for what passes between stages: set stages, or leave it out")
+    if settings.shorter > 1 and (settings.stages > 1 or settings.optimizer != "adamw"):
+        raise Error("shorter needs stages = 1, and has an optimizer of its own: leave both out")
     return settings
 
 
