@@ -305,3 +305,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Resizing a live run](691-resizing.md)
 - [Nobody at the controls](692-nobody-at-the-controls.md)
 - [Protocol levels](693-protocol-levels.md)
+- [Racing to a loss](700-racing-to-a-loss.md)
+- [Muon on unlike processors](701-muon-on-unlike-processors.md)
+- [Short vectors](702-short-vectors.md)
