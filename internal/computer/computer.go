@@ -18,7 +18,10 @@ func This(run string) *pb.Host {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	installation, _ := os.ReadFile("/etc/machine-id")
 	network, _ := os.Readlink("/proc/self/ns/net")
-	return &pb.Host{Kernel: mark(run, cmp.Or(string(boot), name)), System: mark(run, name, string(installation), network)}
+	processes, _ := os.Readlink("/proc/self/ns/pid")
+	return &pb.Host{
+		Kernel: mark(run, cmp.Or(string(boot), name)), System: mark(run, name, string(installation), network), Container: mark(run, name, processes),
+	}
 }
 
 func mark(parts ...string) uint64 {
@@ -27,12 +30,13 @@ func mark(parts ...string) uint64 {
 }
 
 // SeenFrom returns a peer's marks as a leading coordinator counts them. A run is rehearsed on the leader's own computer: each
-// network namespace there stands for a computer, and so does each peer if the leader is nil, as that of a loopback address is.
+// other network namespace there stands for a computer, and so does each peer if the leader is nil, as that of a loopback address is.
+// A container does not, as real runs are made of those.
 func SeenFrom(leader, peer *pb.Host) *pb.Host {
 	switch {
 	case leader == nil || peer == nil:
 		return nil
-	case peer.Kernel == leader.Kernel:
+	case peer.Kernel == leader.Kernel && peer.Container == leader.Container && peer.System != leader.System:
 		return &pb.Host{Kernel: peer.System, System: peer.System}
 	}
 	return peer

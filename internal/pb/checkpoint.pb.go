@@ -288,7 +288,9 @@ type Host struct {
 	// Of the running kernel, which containers share.
 	Kernel uint64 `protobuf:"fixed64,1,opt,name=kernel,proto3" json:"kernel,omitempty"`
 	// Of its installation, name and network, which outlast a boot.
-	System        uint64 `protobuf:"fixed64,2,opt,name=system,proto3" json:"system,omitempty"`
+	System uint64 `protobuf:"fixed64,2,opt,name=system,proto3" json:"system,omitempty"`
+	// Of its name and its processes' namespace, which a container has to itself and a mere network does not.
+	Container     uint64 `protobuf:"fixed64,3,opt,name=container,proto3" json:"container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +335,13 @@ func (x *Host) GetKernel() uint64 {
 func (x *Host) GetSystem() uint64 {
 	if x != nil {
 		return x.System
+	}
+	return 0
+}
+
+func (x *Host) GetContainer() uint64 {
+	if x != nil {
+		return x.Container
 	}
 	return 0
 }
@@ -629,10 +638,11 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\aDispute\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12$\n" +
-	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStep\"6\n" +
+	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStep\"T\n" +
 	"\x04Host\x12\x16\n" +
 	"\x06kernel\x18\x01 \x01(\x06R\x06kernel\x12\x16\n" +
-	"\x06system\x18\x02 \x01(\x06R\x06systemB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x06system\x18\x02 \x01(\x06R\x06system\x12\x1c\n" +
+	"\tcontainer\x18\x03 \x01(\x06R\tcontainerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_checkpoint_proto_rawDescOnce sync.Once
