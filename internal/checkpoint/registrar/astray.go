@@ -2,12 +2,16 @@ package registrar
 
 import "github.com/commonweal/swarmweave/internal/pb"
 
-// Astray returns the finding of two machines that a stage's steps, from one after a given step on, were computed on wrong
-// weights. It is nil if there is none. A trial has none, as it believes a lone member.
-func (r *Registrar) Astray(after uint64) *pb.Harm {
+// Astray returns the finding of two machines that a stage's steps, from one on, were computed on wrong weights. It is nil
+// if there is none but the last harm, which may be nil. A trial has none, as it believes a lone member.
+func (r *Registrar) Astray(last *pb.Harm) *pb.Harm {
+	var toldUpTo uint64 // a pause for the guard's sake has told of no wrong weights
+	if last != nil && last.AstrayStage != nil {
+		toldUpTo = last.Step
+	}
 	for _, s := range r.stages {
 		for _, record := range s.present {
-			if from := s.fileIn(record).Sketch.GetAstrayStep(); from > after {
+			if from := s.fileIn(record).Sketch.GetAstrayStep(); from > toldUpTo && record.Step > last.GetStep() {
 				return &pb.Harm{Step: record.Step, GoodStep: from - 1, AstrayStage: new(s.index)}
 			}
 		}

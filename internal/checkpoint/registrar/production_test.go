@@ -125,8 +125,11 @@ func TestItTakesTwoMachinesToFindStepsAstray(t *testing.T) {
 		}
 		s.train(20)
 		s.takeOver()
-		if harm := s.Astray(0); (harm.GetGoodStep() == 4) != (finders == 2) || s.Astray(harm.GetStep()) != nil {
+		if harm := s.Astray(nil); (harm.GetGoodStep() == 4) != (finders == 2) || s.Astray(harm) != nil {
 			t.Errorf("on the word of %d, it has found %v", finders, harm)
+		}
+		if harm := s.Astray(&pb.Harm{Step: 6}); (harm.GetGoodStep() == 4) != (finders == 2) {
+			t.Errorf("on the word of %d, it has found %v after the guard's pause", finders, harm)
 		}
 	}
 }

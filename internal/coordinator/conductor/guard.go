@@ -198,7 +198,7 @@ func (c *Conductor) Harm() *pb.Harm {
 			return harm
 		}
 	}
-	return c.registrar.Astray(c.controls.GetHarm().GetStep())
+	return c.registrar.Astray(c.controls.GetHarm())
 }
 
 // noteSuspensions has those of every stage's last receipt hold.
