@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
@@ -75,7 +77,7 @@ func TestAStateThatRotsUnreadStopsCountingAsACopy(t *testing.T) {
 
 func TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater(t *testing.T) {
 	p, dir := isolatedPeer(t), t.TempDir()
-	p.dossier.retraced = make(chan struct{})
+	p.openDossier()
 	close(p.dossier.retraced)
 	// A link to a folder cannot be opened for writing.
 	path, real := filepath.Join(dir, "step-7-1.swarmweave"), filepath.Join(dir, "real")
@@ -219,4 +221,22 @@ func TestAReplayedResultIsSynced(t *testing.T) {
 		p.state.Tend(time.Now())
 		return p.state.Shelf.Result(receipt).OnDisk
 	})
+}
+
+func TestARestartedKeeperKeepsTheResultThatAMemberIsOwed(t *testing.T) {
+	for _, isOwed := range []bool{false, true} {
+		p, dir := isolatedPeer(t), t.TempDir()
+		p.openDossier()
+		close(p.dossier.retraced)
+		receipt := &pb.Receipt{Step: 7, Members: []*pb.Receipt_Member{{Id: 2, Unconfirmed: isOwed}}}
+		testkit.Check(t, p.dossier.store.Append([][]byte{testkit.Must(proto.Marshal(receipt))}))
+		testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-7-1.swarmweave"), make([]byte, 4), 0o600))
+		_, files, err := resultstore.Open(dir)
+		testkit.Check(t, err)
+		p.restore(t.Context(), files)
+		p.member.KeepRestored(false)
+		if p.member.Follow(time.Now(), soundOrder(1, 500).Schedule); p.has(7, zeroDigest()) != isOwed {
+			t.Errorf("it is owed: %v, and kept: %v", isOwed, !isOwed)
+		}
+	}
 }

@@ -127,6 +127,9 @@ func (p *Peer) makeRoom() {
 
 // restore offers the results of an earlier life again.
 func (p *Peer) restore(ctx context.Context, files []*resultstore.File) {
+	if len(files) > 0 {
+		p.recallOwed()
+	}
 	for _, file := range files {
 		p.keepReading(ctx, func() error { return p.restoreResult(ctx, file) })
 	}

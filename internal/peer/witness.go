@@ -62,6 +62,17 @@ func (p *Peer) witness(receipt *pb.Receipt) {
 	ring(d.copyBell)
 }
 
+// recallOwed has a restarted keeper go on keeping the results that members who are away may lack.
+func (p *Peer) recallOwed() {
+	for _, encoded := range p.dossier.store.Receipts() {
+		if receipt := (&pb.Receipt{}); proto.Unmarshal(encoded, receipt) == nil {
+			p.mu.Lock()
+			p.member.Recall(receipt)
+			p.mu.Unlock()
+		}
+	}
+}
+
 // keepCopy follows the ledger, or gives back to one that is old.
 func (p *Peer) keepCopy(ctx context.Context) {
 	for kept := p.dossier.store.Inventory(); ctx.Err() == nil; {

@@ -117,6 +117,9 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 	})
 }
 
+// Recall takes a receipt of an earlier life, to learn who is still owed a result.
+func (m *Member) Recall(receipt *pb.Receipt) { m.cache.noteOwed(receipt) }
+
 func (a *cache) noteOwed(receipt *pb.Receipt) {
 	for _, member := range receipt.Members {
 		switch id := member.GetId(); {
