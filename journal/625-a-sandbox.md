@@ -19,7 +19,8 @@ The binary starts itself again with a policy, confines itself, drops root's capa
 2. **The launcher goes back into folders that the code can write.** It unpacks through `os.Root`, and asks an environment's Python about its packages only in the sandbox. Which Python that is, and so what may be read, is noted outside the environment.
 3. **A shared cache.** A package that was changed in uv's cache would run in the user's next environment. The code has a home of its own, so each folder downloads its packages once for itself.
 
-Only `uv venv` runs outside, as it must find the user's Python. It reads none of the run's files, and takes no path for a version.
+Only `uv venv` runs outside, as it must find the user's Python. It reads none of the run's files, and takes nothing but a version.
+At first it refused only paths. A second reader saw that uv also takes a bare word for a folder: an edition that asked for the Python `cache` had the `cache/bin/python` that an earlier one had written run outside.
 
 **Wrong guess:** that files and signals could be restricted in two calls. The second layer forbade all renaming between folders, and uv failed.
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -25,6 +26,9 @@ const (
 	// A file beside it with this ending names the Python that it was made from. Its own links are the run's code's to change.
 	baseEnding = ".python"
 )
+
+// uv would take any other word for a folder or a program, which the run's code may have written, and run that outside the sandbox.
+var version = regexp.MustCompile(`^((>=)?3\.\d+(\.\d+)?)?$`)
 
 // An Environment is a Python with a run's packages.
 type Environment struct {
@@ -70,7 +74,7 @@ func (i Installer) SetUp(ctx context.Context, dir, codeDir string, of bundle.Man
 	if Remove(dir); exists(dir) {
 		return Environment{}, fmt.Errorf("cannot delete %s: do that yourself", dir)
 	}
-	if strings.ContainsAny(of.Python, `/\`) {
+	if !version.MatchString(of.Python) {
 		return Environment{}, fmt.Errorf("the run's code asks for the Python %q, which is no version: tell its organiser", of.Python)
 	}
 	// This runs only the owner's own Pythons, and reads none of the run's files.
