@@ -142,6 +142,9 @@ func (c exportCommand) describe(model archivestore.Model) {
 		} else if note := notes[state.Basis]; note != "" {
 			fmt.Printf("Note: stage %d's state %s.\n", stage, note)
 		}
+		if from := state.AstrayStep(); from > 0 {
+			fmt.Printf("Warning: stage %d's step %d was computed on wrong weights, and its gradient is in this model. `swarmweave rewind` takes it out.\n", stage, from)
+		}
 		if state.UnauditedStep > 0 {
 			fmt.Printf("Note: stage %d's state rests on the volunteers' checkpoint of step %d, which the archive could not audit.\n", stage, state.UnauditedStep)
 		}

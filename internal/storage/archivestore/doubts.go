@@ -27,6 +27,9 @@ func (s *State) IsUnaudited() bool {
 // IsGivenUp reports whether a state was set aside as lost, or a receipt has given its step up.
 func (s *State) IsGivenUp() bool { return s.Doubt == wasGivenUp }
 
+// AstrayStep is the first step behind it that two machines have found to be computed on wrong weights, or 0.
+func (s *State) AstrayStep() uint64 { return s.named.GetSketch().GetAstrayStep() }
+
 // doubtUnaudited takes states of which the newest is first.
 func (s Store) doubtUnaudited(states []*State) {
 	borneOut, isProduction, hasComputed := map[uint32]uint64{}, s.IsProduction(), s.computedStages()

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -94,7 +95,9 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 	}
 	s.finish(ben, cyd)
 	s.awaitExportable()
-	s.wantExport(s.step)
+	if printed := s.wantExport(s.step); !strings.Contains(printed, "step 2 was computed on wrong weights") {
+		t.Errorf("export says only: %s", printed)
+	}
 	s.awaitStatus("found that step 2 was computed on wrong weights")
 	s.say("rewind", "--dir=run", "--to=1", "--yes")
 	s.say("resume", "--dir=run")
