@@ -282,7 +282,9 @@ func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 			followed = s // a guest is bound by the plan of the stage that it serves
 		}
 	}
-	if f.Kind <= wire.Result && f.Plan != followed.Plan { // a parcel's plan is checked as its task is made, and in its very bytes
+	isOwnParcel := f.Kind.IsPipeline() && f.Kind != wire.Note && f.From == p.id // a note is of no one step
+	isAhead := isOwnParcel && j.w.settings.Pipeline.GetOverlap() && f.Step == followed.Step+1 && f.Plan > followed.Plan
+	if (f.Kind <= wire.Result || isOwnParcel) && f.Plan != followed.Plan && !isAhead {
 		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, followed.Plan)
 	}
 	if j.w.climate != elections || f.Kind != wire.Part {

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Nobody is at fault, but parcels of 1 MB take uplinks of 2.5 Mbit/s. Churn's rules allow no abort, and no lost microbatch.
+func TestSlowLinksCostTimeButNoStepOrMicrobatch(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		isRelayed, isOverrated, overlap, ring bool
+	}{
+		"with overlap":      {overlap: true, isOverrated: true},
+		"in a ring":         {ring: true},
+		"through one relay": {isRelayed: true, isOverrated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const up = 2.5e6 / 8
+			pipeline := &pb.Pipeline{Microbatches: 12, ActivationBytes: 1e6, Overlap: c.overlap, Ring: c.ring}
+			w := newScripted(Churn, stormy, 0, &pb.Settings{Stages: 3, DeadlineMs: 30_000, Values: 512, Pipeline: pipeline})
+			always := []span{{0, w.calmAt}}
+			w.judge.disturbances, w.judge.weather, w.judge.throttles = always, always, always
+			if w.dealsLong = true; *tells {
+				w.transcript = t.Output()
+			}
+			for i := range 6 {
+				m := w.newMachine()
+				m.declared, m.habits = nil, habits{}
+				m.computeTakes, m.delay, m.up.rate, m.down.rate = 200*time.Millisecond, 10*time.Millisecond, up, 20*up
+				if m.open = i == 0 || !c.isRelayed; c.isOverrated {
+					m.up.rate *= 5
+				}
+				m.boot()
+				m.peer.station.Trial(m.computeTakes)
+			}
+			w.play(warmUp)
+			for _, m := range w.machines {
+				m.up.rate = up
+			}
+			w.openRound()
+			for w.ledger.lastStep(0) < 2 {
+				if broken := w.play(w.now + time.Second); broken != nil || w.now > w.calmAt/2 {
+					t.Fatalf("in step %d: %v", w.ledger.openStep(0), broken)
+				}
+			}
+			// Behind the relay a sound worker is fenced: see docs/known-issues.md.
+			if w.judge.lostTime != nil || w.tally.Repaired > 0 && !c.isRelayed {
+				t.Errorf("%v, with %+v", w.judge.lostTime, w.tally.PipelineTally)
+			}
+		})
+	}
+}
