@@ -59,4 +59,4 @@ Until then the run sees the same in both. In the first it must go on, so it has 
 
 Such a member is told `gone`, and is never given other bytes. One with a state gets a later checkpoint, and loses nothing. The argument justifies some bound, and not today's eight results.
 
-[A second reader](603-attacking-the-arguments.md) found that all three hold. The first does not cover wrong weights that are truly sketched, nor the third a keeper's restart.
+[A second reader](603-attacking-the-arguments.md) found that all three hold. The first does not cover wrong weights that are truly sketched, nor the third a keeper's restart. [Both have since been answered](730-attacking-the-answers.md).

@@ -16,12 +16,13 @@
 
 - **Admit one peer for each computer.** It is one check. But the organiser's own volunteer beside the archive is ordinary, and a second peer does no harm in a stage of twenty.
 - **`/etc/machine-id`.** Rented machines of one image share it, and containers on one host do not. It is wrong both ways.
-- **Count the leader's own computer like any other.** Production could then not be rehearsed on one machine, which is how its rules are checked. So at a loopback address, which no other computer can reach, each peer stands for a computer. At any other, each network namespace on the leader's kernel does.
+- **Count the leader's own computer like any other.** Production could then not be rehearsed on one machine, which is how its rules are checked. So at a loopback address, which no other computer can reach, each peer stands for a computer. At any other, each network namespace on the leader's kernel does, unless it is a container's.
 
 ## What remains
 
-**A virtual machine passes for a computer.** Two on one host and two on two hosts show their guests the same, as a hypervisor is built to. The second pair must count, so the first does.
-A container with a network of its own *on the leading coordinator's kernel* is the same case: it shows what the namespace of a rehearsal shows. A volunteer's containers count once.
+**A virtual machine passes for a computer.** Assume that a peer knows only what its kernel shows, and that two computers may share a public address. Two on one host and two on two hosts show their guests the same, as a hypervisor is built to. The second pair must count, so the first does.
+So it is with two computers whose folders are on one network disk.
+Containers count once. At first those on the leader's kernel did not, as I thought that they look like a rehearsal. [They do not](730-attacking-the-answers.md).
 
 Outside Linux the mark is the host's name. Two machines of one name count once, which can only make a stage wait.
 

@@ -18,7 +18,7 @@ It no longer goes unnoticed, nor does the run go on from there by itself.
 
 - Every replica holds its own sketch against each receipt that it applies, and marks its saves with the first step that differs. The mark is stored with the save, so a restart keeps it.
 - No lone checkpoint is settled in production, so the second machine always replays all the steps that had no second.
-- If both computations of a checkpoint have the mark, the record has it. The run pauses, and `status` names the step and the `rewind` that takes it out. The settled checkpoint before it is still kept.
+- If both computations of a checkpoint have the mark, the record has it. The run pauses, and `status` names the step and the `rewind` that takes it out. The settled checkpoint before it is still kept. An export of the marked one warns.
 
 ## Options
 

@@ -66,4 +66,5 @@ A first version called the loss again, and broke a test whose loss kept a count.
   So is any fault that bends only some layers. Such a member trains [another function](583-only-the-published-code.md), as one with a negated loss does, whose gradient is true. Published code rules those scripts out, and the guard stops sizes of over 5 times.
   **For these, a second machine's computation could tell, so they are a choice and no impossibility.**
 - **In bfloat16 weights, zeros mostly give no evidence,** as rounding hides a random direction's slope. The guard names zeros.
-- A client of one's own has no such check.
+- A check that fails, as for want of memory for a copy of the weights, only logs a warning.
+- Only `Stage` has the check: no data-parallel wrapper does, nor a client of one's own.

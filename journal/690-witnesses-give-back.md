@@ -33,7 +33,7 @@ The coordinator and the witnesses that call are alike in both. Going on is right
 
 ## What remains
 
-A step that a witness can prove is given up in three cases, each only by `--force`, after `recover` has named it.
+A step that a witness can prove is given up in three cases, by `--force`, after `recover` has named it. The one exception is in the first.
 
 - **It was decided twice,** which [takes a roll call that no witness attended](541-the-archive-is-a-witness.md#what-is-impossible). One outcome must go. `recover` sees this by the receipts' hashes, and writes nothing.
   Where no witness has the steps between, it cannot see it, and the witnesses' branch replaces the ledger's.

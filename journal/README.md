@@ -308,3 +308,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Racing to a loss](700-racing-to-a-loss.md)
 - [Muon on unlike processors](701-muon-on-unlike-processors.md)
 - [Short vectors](702-short-vectors.md)
+- [Attacking the answers](730-attacking-the-answers.md)
+- [Reading the replaced tests](731-reading-the-replaced-tests.md)

@@ -13,17 +13,17 @@ copies them, the saved state leads nowhere. To keep them all on another key's wo
 
 **What is fixed.** The bound was 96 steps however small the results, which a fast run makes in 20 s. In a run without states, a keeper now notes who is `unconfirmed` in a receipt.
 Until that peer is in a later one, it keeps that result and those since: for up to 1,000 steps, as each is an open file, and within the same 2 GiB or quarter of `--disk-mb` as before.
-A keeper that has restarted or joined since, or is in another group of a large stage, does not know of it.
+A keeper that restarts reads that from [the receipts that it has kept](../690-witnesses-give-back.md). One that has joined since, or is in another group of a large stage, does not know of it.
 At first a tester's small disks all filled with these results, and every step aborted. A keeper now gives them up once its disk has under 256 MiB free, or fails to keep a result (`TestASmallDiskHasNoSlackLongBeforeItIsFull`). A margin of 1 GiB kept nothing on the review's disks of 700 MB.
 
 **What else was done.** The answer was `unavailable`, which says to ask again, for ever. It is now `gone` (`trainer.CodeGone`, `swarmweave.Gone`), or `stale` to a trainer with a state.
 That comes if the ledger no longer has the receipt. It also comes after 20 s in which no chunk has arrived, if the step is older than keepers keep, or all its keepers say that they lack it.
 
-**Tests.** `TestAResultIsKeptHoweverLongItsMemberIsAway` is expected to fail. `TestAResultIsKeptForAMemberThatIsAwayForLong` and `TestATrainerIsToldWhenAskingAgainIsOfNoUse`.
+**Tests.** `TestAResultIsKeptForAMemberThatIsAwayForLong`, `TestARestartedKeeperKeepsTheResultThatAMemberIsOwed` and `TestATrainerIsToldWhenAskingAgainIsOfNoUse`.
 
 **Cost.** The local API has one more error code. After a member has died unconfirmed, keepers of a run without states use more of their budget, for 1,000 steps.
 
-**Left to try:** nothing that keeps the promise. A keeper that has restarted or joined could read from the receipts who is owed a result. That would only give such a member the 1,000 steps that others have.
+**Left to try:** nothing that keeps the promise.
 
 ## A second check
 
@@ -34,4 +34,4 @@ The conclusion stands for another reason. A member that is dead for good cannot 
 ## The owed results alone
 
 Keepers now keep the newest eight that are owed, whatever their age, within an eighth of any `--disk-mb`. The marked test has the proof's case, of more deaths than that.
-It costs up to eight vectors beyond the 2 GiB, which a disk that is short of room gives up. The member still needs the ledger to have its receipt, and a keeper that has not restarted.
+It costs up to eight vectors beyond the 2 GiB, which a disk that is short of room gives up. The member still needs the ledger to have its receipt, and a keeper that has not restarted after dropping that receipt, some 1,000 steps later.
