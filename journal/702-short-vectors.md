@@ -30,16 +30,17 @@ These are tuning losses of [the small Llama](700-racing-to-a-loss.md) at 32 time
 
 ## Does it win?
 
-**On real processes it took about 0.6 of Muon's time, so the aim is missed there. Reckoned for larger models, it takes about a quarter.** It wins in both, so it is in the product.
+**On real processes it took 0.6 of Muon's time for a better loss, or about half for the same, so the aim is missed there. Reckoned for larger models, it takes about a quarter.** It wins in both, so it is in the product.
 
 `scripts/learning/lines.py` trained the small Llama with the product's wrapper, on the six lines of `home-6`, without overlap or churn. There was one run of each, side by side.
 The machine's load was near 80 for the first eleven minutes, and up to 600 later. The lab found over 1% of the packets late, so **these times are rough**.
 
 | | Steps | Tokens a step | Final loss | A step in those eleven minutes, s | At that pace, s | A step over the whole run, s |
 | --- | --- | --- | --- | --- | --- | --- |
-| Dense Muon | 72 | 49,152 | 3.968, in one process | 21.2 | 1,525 | 28.7 in its first 53, after which it was stopped |
+| Dense Muon | 72 | 49,152 | 4.062 | 21.2 | 1,525 | 30.3 |
 | 8 times shorter | 170 | 18,432 | 3.911 | 5.5 | 940 | 8.1 |
 
+Muon had 3.968 in one process, with no coding. By the slope there, it would have needed about 90 steps for 3.911.
 A short round took 3.9 s where its bytes need under 2, and the computing took a second more. So at this size a step was four times shorter, and not eight.
 
 The next rows are `plan`'s rounds for 96 lines of 10, 20 and 50 Mbit/s at a noise of 0.05, times the steps that the Llama of 36M needed for a final loss of 4.42, with one replica and no overlap.
