@@ -94,6 +94,31 @@ func TestASmallStageBeginsNoRoundUntilItsArchiveIsReady(t *testing.T) {
 	}
 }
 
+func TestContributionsThatHaveWaitedForTheArchiveCountOnceItIsBack(t *testing.T) {
+	s := withArchive(newSwiftScript(t, 2))
+	s.spoil = silent
+	s.compute(5 * time.Second)
+	if s.play(5*time.Second, s.holding); s.awaits == "" || len(s.listed) != 2 {
+		t.Fatalf("the stage waits as %q, with the contributions %v", s.awaits, s.listed)
+	}
+	s.spoil = func(r *pb.Report) { // it is level in both stages
+		r.Archive.Stages = append(r.Archive.Stages, r.Archive.Stages[0])
+		for _, stage := range s.stages {
+			if offer := stage.offer(); offer != nil {
+				r.Archive.Deposits = append(r.Archive.Deposits, offer.Snapshot)
+			}
+		}
+	}
+	for end := s.now.Add(scriptedHardEnd); s.receipts == nil && s.now.Before(end); s.outcome = nil {
+		s.play(paceEvery, s.holding)
+	}
+	if s.receipts == nil {
+		t.Fatal("the step does not end")
+	}
+	s.outcome = s.receipts[0]
+	s.checkWhole()
+}
+
 func TestASmallStageGoesOnWithoutAnArchiveThatHasLeftOrIsRevoked(t *testing.T) {
 	for _, isRevoked := range []bool{false, true} {
 		s := newArchivedScript(t, 1)

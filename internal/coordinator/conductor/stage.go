@@ -199,7 +199,11 @@ func (s *stage) tick(now time.Time) {
 	s.callGuests(now)
 	s.callAttendants(now)
 	s.hasRevoked = false
+	wasWaiting := s.awaits != ""
 	s.awaitMachines(now)
+	if wasWaiting && s.awaits == "" && s.isPipelined() {
+		s.followStep(now, s.followed) // or the contributions that were held would pass for lost
+	}
 	s.startForOutsiders(now)
 	s.liftHolds(now)
 	if due {
