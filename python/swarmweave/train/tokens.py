@@ -2,6 +2,7 @@
 
 import array
 import collections
+import copy
 import itertools
 import re
 from collections.abc import Iterator, Sequence
@@ -37,6 +38,11 @@ class Encoder:
         self._special = added | dict(zip(tokenizer.all_special_ids, tokenizer.all_special_tokens, strict=True))
         self._spelling = re.compile("|".join(map(re.escape, self._special.values())) or "(?!)")
         self._special.pop(tokenizer.unk_token_id, None)  # which any text may need
+        # The library's own call also finds each token's place in the text, which takes a tenth longer.
+        self._encode_slowly("")  # sets the backend up for these options
+        self._backend = copy.deepcopy(getattr(tokenizer, "backend_tokenizer", None))
+        if self._backend:
+            self._backend.encode_special_tokens = not means_special_tokens
         marked, plain = tokenizer("a")["input_ids"], self._encode(["a"])[0]
         self._start = list(itertools.takewhile(lambda token: token not in plain, marked[:-1] if plain else marked[:1]))
         self._end = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
@@ -53,12 +59,13 @@ class Encoder:
         return Encoded(np.asarray(tokens).astype(token_type(self.vocabulary)).tobytes(), lookalikes)
 
     def _encode(self, texts: list[str]) -> list[list[int]]:
+        if self._backend:
+            return [encoding.ids for encoding in self._backend.encode_batch_fast(texts, add_special_tokens=False)]
+        return [self._encode_slowly(text) for text in texts]
+
+    def _encode_slowly(self, text: str) -> list[int]:
         options = {"add_special_tokens": False, "split_special_tokens": not self.means_special_tokens}
-        return (
-            list(self.tokenizer(texts, verbose=False, return_attention_mask=False, **options)["input_ids"])
-            if texts
-            else []
-        )
+        return list(self.tokenizer(text, verbose=False, **options)["input_ids"])
 
     def _spelled_out(self, tokens: list[int]) -> list[int]:
         """A unigram model has its special tokens among its words, and finds them in any text that it normalises so."""
