@@ -35,3 +35,8 @@ The conclusion stands for another reason. A member that is dead for good cannot 
 
 Keepers now keep the newest eight that are owed, whatever their age, within an eighth of any `--disk-mb`. The marked test has the proof's case, of more deaths than that.
 It costs up to eight vectors beyond the 2 GiB, which a disk that is short of room gives up. The member still needs the ledger to have its receipt, and a keeper that has not restarted after dropping that receipt, some 1,000 steps later.
+
+## A stage with both kinds of client
+
+In production, a peer whose trainer sends no state is now no disk of a stage that has one, unless an archive copies the results. So each step is on two disks that keep the way to it, or the stage waits, and `status` names those peers.
+`TestMembersThatSendNoStateCannotOutrunTheirStagesState` holds that. The scripted members of `withArchive` now report a standing, as real ones with a state do. A trial is as before.

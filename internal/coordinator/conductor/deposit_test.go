@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,9 @@ func newArchivedScript(t *testing.T, members int) *archivedScript {
 
 func withArchive(plain *script) *archivedScript {
 	s := &archivedScript{script: plain}
+	for _, p := range s.peers { // as all have whose trainers send a state
+		p.standing = cmp.Or(p.standing, &pb.Standing{})
+	}
 	s.config.LastReceipts = nil
 	for stage := range s.settings.Stages {
 		s.config.LastReceipts = append(s.config.LastReceipts, &pb.Receipt{Stage: stage, Step: 20, Stateful: true})

@@ -27,7 +27,13 @@ func (s *stage) hasState() bool {
 
 // couldCarryOn is false in a production run of a peer that has no state to apply the stage's results to. Its disk would save no step.
 func (s *seat) couldCarryOn() bool {
-	return !s.stage.isProduction() || (s.isMember() && s.hasHandedIn()) || s.last.GetHasTrainer() || s.stage.hasFile(s) || !s.stage.hasState()
+	trains := (s.isMember() && s.hasHandedIn()) || s.last.GetHasTrainer()
+	return !s.stage.isProduction() || trains && s.keepsResults() || s.stage.hasFile(s) || !s.stage.hasState()
+}
+
+// keepsResults is false if its trainer sends no state, unless an archive copies them. Its peer then has only the latest.
+func (s *seat) keepsResults() bool {
+	return s.last.GetStanding() != nil || s.stage.archives.CountFor(s.stage.tickedAt, s.stage.archived(), nil)
 }
 
 // mayKeep errs towards yes: a trainer that has been late shows only by its next hand-in that it is back.
@@ -67,7 +73,8 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	mayKeep := func(seat *seat) bool { return seat.mayKeep(now) }
 	computers := s.computersOf(mayKeep)
 	disks := more + len(computers)
-	hasNobody := disks == 0 // no hand-in will come, and the stage is given others
+	isStateless := func(seat *seat) bool { return seat.last.GetHasTrainer() && !seat.couldCarryOn() }
+	hasNobody := disks == 0 && s.count(isStateless) == 0 // no hand-in will come, and the stage is given others
 	if !s.isProduction() || hasNobody || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived(), computers) {
 		return ""
 	}
@@ -77,6 +84,9 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	cure := "add a volunteer"
 	if s.hasState() || s.archived().HasStart {
 		cure += ", or start an archive with `swarmweave archive`"
+	}
+	if s.count(isStateless) > 0 {
+		cure += fmt.Sprintf(". The stage has a state, and the trainer of %s sends none", s.nameSome(isStateless))
 	}
 	if isCatchingUp := func(seat *seat) bool { return seat.isOutFor(pb.Drop_REASON_CATCHING_UP) }; s.count(isCatchingUp) > 0 {
 		cure = fmt.Sprintf("let %s catch up, or %s", s.nameSome(isCatchingUp), cure)

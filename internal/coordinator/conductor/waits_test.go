@@ -165,3 +165,20 @@ func TestAShortWaitCostsNoStep(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestMembersThatSendNoStateCannotOutrunTheirStagesState(t *testing.T) {
+	for withState := range 3 {
+		s := inProduction(newScript(t, fastLink, fastLink, fastLink))
+		s.config.LastReceipts = []*pb.Receipt{{Step: 20, Stateful: true}}
+		for _, p := range s.peers[:withState] {
+			p.standing = &pb.Standing{Computes: true, Trainer: &pb.Position{Step: 20}}
+		}
+		s.takeOver()
+		(&archivedScript{script: s, spoil: silent}).compute(2 * time.Second)
+		if s.play(2*scriptedHardEnd, s.holding); withState < 2 {
+			s.expectWait("sends none")
+		} else if len(s.outcome.GetMembers()) != 3 {
+			t.Errorf("two of three send a state, and the outcome is %v", s.outcome)
+		}
+	}
+}
