@@ -310,3 +310,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Short vectors](702-short-vectors.md)
 - [Attacking the answers](730-attacking-the-answers.md)
 - [Reading the replaced tests](731-reading-the-replaced-tests.md)
+- [The new step with 640 volunteers](626-the-new-step-at-640.md)
