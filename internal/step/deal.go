@@ -58,6 +58,19 @@ func level(takers []taker, earlier []*Step, cells int) {
 	}
 }
 
+// A worker gets no further seat in a step after so many have failed. Else trainers that cannot repeat a pass fail one another for ever.
+const mostFailures = 3
+
+// failuresBefore counts the earlier seats of a seat's worker whose trainers have failed.
+func (s *Step) failuresBefore(last *seat) (count int) {
+	for _, seat := range s.seats[:last.Number-1] {
+		if seat.Worker == last.Worker && seat.fault == Failure {
+			count++
+		}
+	}
+	return count
+}
+
 // takers lists the workers of a stage that could take cells, once these fences are stored. Those that are giving cells up,
 // or were fenced, take some only if nobody else can. Last come those whose trainers have failed with a cell.
 func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
@@ -77,6 +90,7 @@ func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 		}
 		switch {
 		case fault >= Refusal:
+		case fault == Failure && s.failuresBefore(seat) >= mostFailures-1:
 		case fault != 0:
 			doubtful = append(doubtful, taker{Candidate: candidate})
 		case seat.isClosed:

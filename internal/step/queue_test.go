@@ -258,6 +258,23 @@ func TestAReserveWorksOnlyIfNobodyElseCan(t *testing.T) {
 	}
 }
 
+func TestTrainersThatKeepFailingAreNotSeatedForEver(t *testing.T) {
+	b := newBench(t, 1)
+	failures := 0
+	for ; len(b.ended) == 0 && failures < 100; b.tick() {
+		for peer := range uint64(2) {
+			if b.Open()[0].seatOf(Worker{Peer: peer}) != nil {
+				b.say(peer, Account{Failed: true})
+				failures++
+			}
+		}
+	}
+	if failures != 2*mostFailures {
+		t.Errorf("two workers have failed %d times", failures)
+	}
+	b.wantAbort(NoWorker, "again and again")
+}
+
 func TestOnlyNewProgressRestartsTheClock(t *testing.T) {
 	b := newBench(t, 1)
 	b.say(0, Account{Counted: span(0, 30)})

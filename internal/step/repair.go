@@ -59,6 +59,9 @@ func (s *Step) lacksWorkers(stage int, fences []Fence) *Abort {
 	if slices.ContainsFunc(fences, refuses) || !isEmpty(s.stages[stage].refused) {
 		return abortf(NoWorker, stage, "a worker of stage %d got no sound gradient, and the stage has no other left: check that trainer's log, the data and the learning rate", stage)
 	}
+	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.stage == stage && s.failuresBefore(seat) >= mostFailures-1 }) {
+		return abortf(NoWorker, stage, "the trainers of stage %d have failed again and again, as those do that cannot repeat a pass: check their logs", stage)
+	}
 	return abortf(NoWorker, stage, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
 }
 

@@ -42,12 +42,11 @@ func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T
 	}
 }
 
-// The dealer's steps showed these, and no retake that was tried does now.
 func TestPipelinesThatOnceStoodStillGoOn(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[uint64]Story{
 		706006308: States.WithTarget().Retake(36), 950002952: States.WithTarget().Retake(33), 960000652: States.Retake(209),
-		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170),
+		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170), 7037: Ring.WithNoise().AsLarge(),
 	} {
 		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
