@@ -47,6 +47,7 @@ func TestPipelinesThatOnceStoodStillGoOn(t *testing.T) {
 	for seed, story := range map[uint64]Story{
 		706006308: States.WithTarget().Retake(36), 950002952: States.WithTarget().Retake(33), 960000652: States.Retake(209),
 		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170), 7037: Ring.WithNoise().AsLarge(),
+		3298: Ties.WithNoise().LookingAhead(),
 	} {
 		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)

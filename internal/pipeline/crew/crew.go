@@ -66,6 +66,8 @@ func (c *Crew) Hear(id uint64, report *pb.WorkReport) {
 			stint.noteShowing(ask)
 		case *ask.Base > c.key.Base && int(ask.Stage) == c.stage: // it has applied the step before already
 			stint.hasAsked, stint.waits = true, ask.Serves || ask.Waits
+		default: // it asked before an abort, and may wait for the step's end without having asked again
+			stint.waits = ask.Waits
 		}
 	}
 }
