@@ -56,6 +56,9 @@ func (c *Conductor) watchStall(now time.Time) {
 		if moves += h.Owed - h.Left; h.Queued > 0 {
 			limit = max(limit, p.stall.patience/2)
 		}
+		if h.Fault != 0 { // or whoever takes its cells over would be fenced for the same stall
+			moves++
+		}
 		for _, sighting := range h.Sightings {
 			moves += int(sighting.Microbatches)
 		}
