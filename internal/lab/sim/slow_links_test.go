@@ -22,11 +22,6 @@ func TestSlowLinksCostTimeButNoStepOrMicrobatch(t *testing.T) {
 			const up = 2.5e6 / 8
 			pipeline := &pb.Pipeline{Microbatches: 12, ActivationBytes: 1e6, Overlap: c.overlap, Ring: c.ring}
 			w := newScripted(Churn, stormy, 0, &pb.Settings{Stages: 3, DeadlineMs: 30_000, Values: 512, Pipeline: pipeline})
-			always := []span{{0, w.calmAt}}
-			w.judge.disturbances, w.judge.weather, w.judge.throttles = always, always, always
-			if w.dealsLong = true; *tells {
-				w.transcript = t.Output()
-			}
 			for i := range 6 {
 				m := w.newMachine()
 				m.declared, m.habits = nil, habits{}
@@ -41,16 +36,43 @@ func TestSlowLinksCostTimeButNoStepOrMicrobatch(t *testing.T) {
 			for _, m := range w.machines {
 				m.up.rate = up
 			}
-			w.openRound()
-			for w.ledger.lastStep(0) < 2 {
-				if broken := w.play(w.now + time.Second); broken != nil || w.now > w.calmAt/2 {
-					t.Fatalf("in step %d: %v", w.ledger.openStep(0), broken)
-				}
-			}
 			// Behind the relay a sound worker is fenced: see docs/known-issues.md.
-			if w.judge.lostTime != nil || w.tally.Repaired > 0 && !c.isRelayed {
-				t.Errorf("%v, with %+v", w.judge.lostTime, w.tally.PipelineTally)
+			if playSlowly(t, w); w.tally.Repaired > 0 && !c.isRelayed {
+				t.Errorf("%+v", w.tally.PipelineTally)
 			}
 		})
+	}
+}
+
+func TestPassesThatTakeLongerThanAStallAreNotTakenForOne(t *testing.T) {
+	t.Parallel()
+	pipeline := &pb.Pipeline{Microbatches: 12, ActivationBytes: 1024, Overlap: true}
+	w := newScripted(Churn, stormy, 6, &pb.Settings{Stages: 3, DeadlineMs: 30_000, Values: 512, Pipeline: pipeline})
+	for _, m := range w.machines {
+		m.computeTakes, m.delay, m.up.rate, m.down.rate = 20*time.Second, 10*time.Millisecond, 20e3, 100e3
+		m.peer.station.Trial(m.computeTakes)
+	}
+	w.play(warmUp)
+	if playSlowly(t, w); w.tally.Repaired > 0 {
+		t.Errorf("%+v", w.tally.PipelineTally)
+	}
+}
+
+// playSlowly lets the microbatches of two steps take any time.
+func playSlowly(t *testing.T, w *world) {
+	t.Helper()
+	always := []span{{0, w.calmAt}}
+	w.judge.disturbances, w.judge.weather, w.judge.throttles = always, always, always
+	if w.dealsLong = true; *tells {
+		w.transcript = t.Output()
+	}
+	w.openRound()
+	for w.ledger.lastStep(0) < 2 {
+		if broken := w.play(w.now + time.Second); broken != nil || w.now > w.calmAt/2 {
+			t.Fatalf("in step %d: %v", w.ledger.openStep(0), broken)
+		}
+	}
+	if w.judge.lostTime != nil {
+		t.Error(w.judge.lostTime)
 	}
 }
