@@ -11,7 +11,7 @@ Are the two histories alike? Are the assumptions stated? Do the fix and the argu
 | [Witnesses give the ledger back](690-witnesses-give-back.md) | Holds, as does the argument for a command. A fork that no witness has the steps to show is replaced without `--force`, which the page now says. That step was already [decided twice](541-the-archive-is-a-witness.md#what-is-impossible). |
 | [A missed audit waits](692-nobody-at-the-controls.md#two-waits-that-stay) | Holds for some bound, if training must go on while the script is away. It does not force today's. |
 | A reboot of all waits, on the same page | The histories are alike, but the second needs two disks of three to go back, which the promises assume away. And with an archive it needs three leavers, as fewer commit nothing without it. So this wait is a choice of safety. It loses nothing. |
-| [A member that is away](603-attacking-the-arguments.md#a-member-that-is-away) | A keeper's restart is [fixed](#a-keepers-restart). **A stage that mixes clients with and without a state is open.** |
+| [A member that is away](603-attacking-the-arguments.md#a-member-that-is-away) | A keeper's restart is [fixed](#a-keepers-restart). A stage that mixes clients with and without a state was open, and [a rule has since ended that in production](bugs/missed-commit-is-lost.md#a-stage-with-both-kinds-of-client). I read that rule, and found no gap. |
 
 ## Containers
 
