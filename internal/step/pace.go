@@ -12,7 +12,7 @@ const (
 	leastFinished = 10
 	// After so much of that, a seat's rate is what it has shown.
 	lateAfter = 2 * time.Second
-	// One that gets no further in so much of it is fenced, as even its sum may be stuck in its trainer.
+	// One that has by then got no further for so long is fenced, as even its sum may be stuck in its trainer.
 	stalledAfter = 8 * time.Second
 	// Both are at least as long as this many of its microbatches should take, unless those that are done could do all its cells sooner.
 	// A trainer that hangs seems ever slower.
@@ -90,10 +90,13 @@ func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 				p.still = 0
 			}
 			p.done, p.queued, p.isStalled = seat.done(), seat.queued, false
-			if !isAwaited || seat.queued == 0 || isWithin(seat.owes, seat.contributed) {
+			if seat.queued == 0 || isWithin(seat.owes, seat.contributed) {
 				continue
 			}
-			p.late, p.still = p.late+passed, p.still+passed
+			if p.still += passed; !isAwaited {
+				continue
+			}
+			p.late += passed
 			p.isStalled = p.still > max(stalledAfter, least)
 			// Over the whole step, as a busy link can hold all its gradients back for seconds. Half a cell stands for none.
 			if p.late >= max(lateAfter, least) && seat.left() > 0 {

@@ -343,9 +343,10 @@ func TestAHungTrainerIsFencedInAllStepsThoughItSeemsEverSlower(t *testing.T) {
 	b := newBench(t, 2)
 	b.tick()
 	b.say(0, Account{Counted: span(0, 49), Queued: 1})
-	b.say(1, Account{Counted: span(50, 100)})
-	for range 10 {
-		b.rates[0] /= 3
+	for second := range 10 {
+		if b.rates[0] /= 3; second == 7 {
+			b.say(1, Account{Counted: span(50, 100)})
+		}
 		b.tick()
 	}
 	if steps := b.Order(Worker{}).Steps; steps != nil {

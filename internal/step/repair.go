@@ -62,6 +62,10 @@ func (s *Step) lacksWorkers(stage int, fences []Fence) *Abort {
 	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.stage == stage && s.failuresBefore(seat) >= mostFailures-1 }) {
 		return abortf(NoWorker, stage, "the trainers of stage %d have failed again and again, as those do that cannot repeat a pass: check their logs", stage)
 	}
+	if slices.ContainsFunc(s.stages[stage].seats, func(number int) bool { return s.seat(number).isClosed }) {
+		return abortf(NoWorker, stage, "stage %d has no worker left for a repair, as its others are leaving or hand in only once: "+
+			"bring more volunteers, or have their scripts send `contributes`", stage)
+	}
 	return abortf(NoWorker, stage, "stage %d has no worker left that could compute on the state after step %d: bring more volunteers", stage, s.key.Base)
 }
 

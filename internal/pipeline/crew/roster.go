@@ -156,7 +156,7 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 			c.mannedAt = now
 		}
 		if terms.IsOldest {
-			p.noteIdle(now, c.whyIdle(p, *candidate))
+			p.noteIdle(now, c.whyIdle(p, *candidate, terms))
 		}
 	}
 	for i := range candidates {
@@ -201,8 +201,13 @@ func (c *Crew) capacity(p Peer, terms Terms, usualS float64) (rate, serviceS flo
 	return min(max(positiveOr(p.Work.GetRate(), rate), leastRate), mostRate), min(serviceS, 1/leastRate)
 }
 
-func (c *Crew) whyIdle(p Peer, candidate step.Candidate) string {
+func (c *Crew) whyIdle(p Peer, candidate step.Candidate, terms Terms) string {
+	// A task that is overdue shows in a peer's rate, and not yet in its usual time. A round takes less than this from a link.
+	const hungBy = 15
+	usual, _ := pipeline.Capacity(terms.Pipeline, c.stage, terms.Stages, positiveOr(p.Work.GetComputeS(), math.Inf(1)), positiveOr(p.Work.GetLink(), p.Link))
 	switch {
+	case hungBy*positiveOr(p.Work.GetRate(), usual) < usual:
+		return "its trainer has frozen, or become far slower"
 	case p.IsOff || p.IsSeated:
 		return ""
 	case p.Hindrance != "":

@@ -21,7 +21,7 @@ func muster(settings *pb.Pipeline, change func([]crew.Peer)) crew.Roster {
 	for _, p := range peers {
 		c.Hear(p.Peer, p.Work)
 	}
-	return crew.Muster(time.Unix(1e9, 0), []*crew.Crew{c}, [][]crew.Peer{peers}, crew.Terms{Pipeline: settings, Stages: 1, Grace: time.Second, LongestGrace: time.Minute})
+	return crew.Muster(time.Unix(1e9, 0), []*crew.Crew{c}, [][]crew.Peer{peers}, crew.Terms{Pipeline: settings, Stages: 1, IsOldest: true, Grace: time.Second, LongestGrace: time.Minute})
 }
 
 func TestWhoWorksAndAtWhichRate(t *testing.T) {
@@ -51,6 +51,18 @@ func TestWhoWorksAndAtWhichRate(t *testing.T) {
 		}
 		if !slices.Equal(rates, c.rates) {
 			t.Errorf("%s: the rates are %v", name, rates)
+		}
+	}
+}
+
+func TestAFrozenTrainerIsShownBeforeItIsFenced(t *testing.T) {
+	var peers []crew.Peer
+	muster(&pb.Pipeline{}, func(p []crew.Peer) {
+		peers, p[0].IsSeated, p[0].Work.Rate, p[1].Work.Rate, p[2].Work.ComputeS = p, true, 0.05, 0.1, 0
+	})
+	for i, p := range peers {
+		if why := p.WhyIdle(time.Unix(1e9+3, 0)); (why != "") != (i == 0) || p.WhyIdle(time.Unix(1e9+2, 0)) != "" {
+			t.Errorf("peer %d is idle as %q", p.Peer, why)
 		}
 	}
 }
