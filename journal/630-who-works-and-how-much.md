@@ -42,6 +42,9 @@ In `worst-moments-48` a freeze of 40 s held one step for 31 s, and in the simula
 - A seat's stall is now also bounded by the time in which the finished ones could do all its cells. Its fence then holds for the later step too.
 - A step's patience goes by the rates of its last movement, and one peer's word gains it ten deadlines at most.
 
+Rates err the other way too. Behind one slow relay a sound worker was fenced in most steps, so a seat now also has three microbatches at the pace that the finished ones have shown.
+And a step is not overdue while parcels arrive, up to ten deadlines. That does not mend links that are overrated 200 times: of three such simulated swarms two still abort, and the third has 23 fences.
+
 ## Swallowers
 
 A worker that says that it only waits looks like all its neighbours. But they count the parcels that they have had. After 8 s in which nothing moves or is queued, the seat that has had the most more than it has passed on is fenced.

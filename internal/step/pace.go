@@ -64,6 +64,7 @@ func (l limits) relax() {
 
 // watch lets time pass for the seats that keep the oldest step waiting.
 func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
+	s.watched += passed
 	for stage, row := range s.stages {
 		rates, rate, finished, spareRate, bestRate := map[Worker]float64{}, 0.0, 0, 0.0, 0.0
 		for _, t := range s.takers(roster[stage], nil) {
@@ -84,7 +85,8 @@ func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 			p, least := &seat.pace, time.Duration(0)
 			if own := rates[seat.Worker]; own > 0 {
 				repairS := leastMicrobatches/bestRate + float64(seat.owes.CountWithout())/spareRate
-				least = time.Duration(min(leastMicrobatches/own, repairS, longestS) * float64(time.Second))
+				shownS := leastMicrobatches * (s.watched - p.late).Seconds() / float64(finished) // all may be slower than they believe
+				least = time.Duration(min(max(min(leastMicrobatches/own, repairS), shownS), longestS) * float64(time.Second))
 			}
 			if seat.done() != p.done || seat.queued < p.queued {
 				p.still = 0

@@ -53,6 +53,7 @@ type Step struct {
 
 	mostDone int           // the most progress that there has been, so that a repair never restarts the clock
 	still    time.Duration // since then
+	watched  time.Duration // as the oldest
 }
 
 // Key is zero while the step is Waiting.

@@ -86,7 +86,7 @@ func (c *Conductor) lead(now time.Time) {
 
 func (c *Conductor) propose(now time.Time) {
 	c.watchStall(now)
-	c.queue.SetPatience(c.oldest().stall.patience)
+	c.queue.SetPatience(c.oldest().allowed(now))
 	c.reconsider(now)
 	c.endHopeless(now)
 	c.queue.Tick(now, world{c})

@@ -190,6 +190,21 @@ func TestAWorkerThatClaimsGreatSpeedAndDripsIsFenced(t *testing.T) {
 	}
 }
 
+func TestAStepIsNotOverdueWhileItsParcelsStillArrive(t *testing.T) {
+	s := newSwiftScript(t, 1)
+	s.beginStep(0)
+	for parcel := range uint32(6) {
+		s.partner.hand.Sightings = []*pb.Sighting{{Id: 1, Microbatches: 1 + parcel}}
+		s.play(10*time.Second, waiting)
+	}
+	s.peers[0].hand.Stalls = false
+	if s.receipts != nil {
+		t.Fatalf("the receipts are %v", s.receipts)
+	}
+	s.finishStep()
+	s.checkWhole()
+}
+
 func TestNoClaimOfSlownessHoldsAStepForOverTenDeadlines(t *testing.T) {
 	s := newPipelineScript(t, 3)
 	for end := s.now.Add(11 * scriptedDeadline); s.receipts == nil && s.now.Before(end); s.outcome = nil {

@@ -25,8 +25,8 @@ type stall struct {
 	movedAt   time.Time
 	excusedAt time.Time // when it last was not computing with trainers in all stages, or a worker was suspected
 	// These go by the rates of that time, as a trainer that hangs seems ever slower.
-	limit, patience time.Duration
-	suspects        int // so far
+	limit, patience, longest time.Duration
+	suspects                 int // so far
 }
 
 func (c *commons) noteMove(now time.Time, p *passage, moves int) {
@@ -35,6 +35,15 @@ func (c *commons) noteMove(now time.Time, p *passage, moves int) {
 	thrice := func(s float64) time.Duration { return seconds(min(patience*s, mostS)) }
 	p.stall.moves, p.stall.movedAt, p.stall.limit = moves, now, max(leastStall, thrice(p.roster.TripS))
 	p.stall.patience = max(leastPatience, deadline, thrice(p.roster.TakesS(microbatches)))
+	p.stall.longest = max(p.stall.patience, seconds(mostS))
+}
+
+// allowed is how long the step may count nothing new. Links may be far slower than was thought, so it is longer while parcels arrive.
+func (p *passage) allowed(now time.Time) time.Duration {
+	if p.isComputing() && now.Sub(p.stall.movedAt) < p.stall.patience {
+		return p.stall.longest
+	}
+	return p.stall.patience
 }
 
 func (c *commons) holders(p *passage) []crew.Holder {
@@ -70,7 +79,7 @@ func (c *Conductor) watchStall(now time.Time) {
 		p.stall.excusedAt = now
 	}
 	since := latest(p.stall.excusedAt, c.bornAt)
-	isDripping := now.Sub(since) > 2*p.stall.patience
+	isDripping := now.Sub(since) > time.Duration(2+2*p.stall.suspects)*p.stall.patience
 	if now.Sub(latest(p.stall.movedAt, since)) <= limit && !isDripping {
 		return
 	}

@@ -36,8 +36,7 @@ func TestSlowLinksCostTimeButNoStepOrMicrobatch(t *testing.T) {
 			for _, m := range w.machines {
 				m.up.rate = up
 			}
-			// Behind the relay a sound worker is fenced: see docs/known-issues.md.
-			if playSlowly(t, w); w.tally.Repaired > 0 && !c.isRelayed {
+			if playSlowly(t, w); w.tally.Repaired > 0 {
 				t.Errorf("%+v", w.tally.PipelineTally)
 			}
 		})
