@@ -26,7 +26,9 @@ type stall struct {
 	excusedAt time.Time // when it last was not computing with trainers in all stages, or a worker was suspected
 	// These go by the rates of that time, as a trainer that hangs seems ever slower.
 	limit, patience, longest time.Duration
-	suspects                 int // so far
+	parcels                  int       // the most that the seats have had
+	arrivedAt                time.Time // the last of those
+	suspects                 int       // so far
 }
 
 func (c *commons) noteMove(now time.Time, p *passage, moves int) {
@@ -40,7 +42,7 @@ func (c *commons) noteMove(now time.Time, p *passage, moves int) {
 
 // allowed is how long the step may count nothing new. Links may be far slower than was thought, so it is longer while parcels arrive.
 func (p *passage) allowed(now time.Time) time.Duration {
-	if p.isComputing() && now.Sub(p.stall.movedAt) < p.stall.patience {
+	if p.isComputing() && now.Sub(p.stall.arrivedAt) < p.stall.patience {
 		return p.stall.longest
 	}
 	return p.stall.patience
@@ -60,7 +62,7 @@ func (c *commons) holders(p *passage) []crew.Holder {
 // that one has sent, so if the step stalls again it is the neighbour's turn.
 func (c *Conductor) watchStall(now time.Time) {
 	p := c.oldest()
-	holders, moves, limit := c.holders(p), 0, p.stall.limit
+	holders, moves, parcels, limit := c.holders(p), 0, 0, p.stall.limit
 	for _, h := range holders {
 		if moves += h.Owed - h.Left; h.Queued > 0 {
 			limit = max(limit, p.stall.patience/2)
@@ -69,8 +71,11 @@ func (c *Conductor) watchStall(now time.Time) {
 			moves++
 		}
 		for _, sighting := range h.Sightings {
-			moves += int(sighting.Microbatches)
+			parcels += int(sighting.Microbatches)
 		}
+	}
+	if moves += parcels; parcels > p.stall.parcels {
+		p.stall.parcels, p.stall.arrivedAt = parcels, now
 	}
 	if moves != p.stall.moves || !p.isComputing() || p.stall.movedAt.IsZero() {
 		c.noteMove(now, p, moves)

@@ -41,7 +41,7 @@ func WhoStalls(holders []Holder) (suspect Holder, isFound bool) {
 	}
 	most := 0.0
 	for _, h := range holders {
-		if kept := h.keeps(sent[h.Peer]); h.Fault == 0 && kept > most {
+		if kept := h.keeps(sent[h.Peer]); h.Fault == 0 && h.Owed > 0 && kept > most {
 			suspect, most = h, kept
 		}
 	}
