@@ -38,6 +38,10 @@ type Request struct {
 	Weight float64 `json:"weight,omitempty"`
 	// Loss, with a hand-in, is the mean over its samples. The organiser is shown it, and the guard judges by it.
 	Loss *float32 `json:"loss,omitempty"`
+	// LearningRate, with a hand-in, is the step's, without the organiser's factor. WeightLeft is that of all the steps
+	// after it, if the run's length is known. Both are only shown.
+	LearningRate *float32 `json:"learning_rate,omitempty"`
+	WeightLeft   *float64 `json:"weight_left,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
 	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.

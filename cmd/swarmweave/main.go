@@ -37,6 +37,7 @@ type commands struct {
 	Peers         peersCommand         `cmd:"" help:"List a run's peers."`
 	Contributions contributionsCommand `cmd:"" help:"List what each volunteer has given since the run began."`
 	Receipts      receiptsCommand      `cmd:"" help:"List the outcomes of a run's last steps."`
+	History       historyCommand       `cmd:"" help:"Write the loss and other figures of all of a run's steps, as CSV or for TensorBoard."`
 	Checkpoints   checkpointsCommand   `cmd:"" help:"List a run's checkpoints, to which it can be rewound."`
 	Doctor        doctorCommand        `cmd:"" help:"Check this machine's port, link, disk and socket buffers, and say what to change."`
 	Plan          planCommand          `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`

@@ -49,6 +49,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	}))
 	routes.Handle("GET /plans", c.unlessOld(asJSON(c.plans)))
 	routes.Handle("GET /contributions", c.unlessOld(asJSON(c.contributions)))
+	routes.Handle("GET "+HistoryPath, c.unlessOld(asJSON(c.wholeHistory)))
 	routes.Handle("GET "+CheckpointsPath, c.unlessOld(asJSON(c.checkpoints)))
 	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
 	routes.HandleFunc("POST "+RecoverPath, c.serveRecovery)

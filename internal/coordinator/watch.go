@@ -52,6 +52,7 @@ func (w *watcher) run(ctx context.Context) {
 		for range seen {
 			if w.readLedger(ctx); glances%creditEvery == 0 {
 				w.readContributions(ctx)
+				w.readChronicle(ctx)
 			}
 			if glances%invitesEvery == 0 {
 				w.readInvites(ctx)

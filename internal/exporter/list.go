@@ -22,8 +22,8 @@ import (
 
 const (
 	listFile = "exports.json"
-	// Every report of the archive's carries the losses, so a long run's are thinned.
-	mostLosses = 100
+	// Every report of the archive's carries the losses, so a long run's are thinned, but for the newest. The ledger keeps all.
+	mostLosses, newestLosses = 100, 20
 )
 
 // folderName guards against a damaged list, as its folders get removed.
@@ -155,7 +155,7 @@ func (l *list) report(trouble error) *pb.Exports {
 	shown := slices.DeleteFunc(slices.Clone(l.entries), func(e *entry) bool { return e.GivenUp || e.Loss == nil })
 	stride := 1 + len(shown)/mostLosses
 	for i, e := range shown {
-		if i%stride == 0 || i == len(shown)-1 {
+		if i%stride == 0 || i >= len(shown)-newestLosses {
 			report.Losses = append(report.Losses, &pb.Exports_Loss{Step: e.Step, Loss: float32(*e.Loss)})
 		}
 	}

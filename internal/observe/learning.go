@@ -2,9 +2,10 @@ package observe
 
 import (
 	"cmp"
-	"math"
 	"slices"
+	"time"
 
+	"github.com/commonweal/swarmweave/internal/ledger/chronicle"
 	"github.com/commonweal/swarmweave/internal/ledger/credit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -15,11 +16,15 @@ const mostLosses, mostSpeeds = 500, 200
 type Learning struct {
 	// Unit is the word for them.
 	Unit string `json:"unit"`
-	// Samples are those of the rounds that the record has seen.
+	// Samples are those of the whole run, less what it has given up.
 	Samples     float64 `json:"samples"`
 	SamplesPerS float64 `json:"samples_per_s"`
 	// Losses are those of the last steps whose trainers gave any, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
+	// Curve is over the whole run. Each point is the mean of the steps since the one before.
+	Curve []Loss `json:"curve,omitempty"`
+	// FinishAtMs is when the run will end at its recent speed, if the trainers know its length.
+	FinishAtMs int64 `json:"finish_at_ms,omitempty"`
 	// HeldOut has the losses of an archive's scheduled exports, over the whole run.
 	HeldOut []Loss `json:"held_out,omitempty"`
 	// Speeds are SamplesPerS as it was after each of the last steps.
@@ -49,17 +54,22 @@ func (r *Record) noteSpeed(round *Round) {
 	}
 }
 
-// heldOut is that of the archive which has evaluated most.
-func (r *Record) heldOut() (losses []Loss) {
-	var most []*pb.Exports_Loss
+// ReportedHeldOut is that of the archive which has evaluated most.
+func (r *Record) ReportedHeldOut() (most []*pb.Exports_Loss) {
 	for _, archive := range r.glance.GetArchive().GetArchives() {
 		if own := archive.Exports.GetLosses(); len(own) > len(most) {
 			most = own
 		}
 	}
-	for _, loss := range most {
-		if value := float64(loss.Loss); math.Abs(value) <= math.MaxFloat32 { // JSON has no NaN or infinity
-			losses = append(losses, Loss{loss.Step, value})
+	return most
+}
+
+func (r *Record) heldOut() (losses []Loss) {
+	all := chronicle.WithHeldOut(r.whole.heldOut, r.ReportedHeldOut())
+	all = slices.DeleteFunc(slices.Clone(all), func(l *pb.Exports_Loss) bool { return chronicle.IsGivenUp(r.whole.rollbacks, l.Step) })
+	for i, loss := range all {
+		if (len(all)-1-i)%(1+len(all)/mostLosses) == 0 {
+			losses = append(losses, Loss{loss.Step, float64(loss.Loss)})
 		}
 	}
 	return losses
@@ -82,10 +92,13 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 	}
 }
 
-func (r *Record) learning(verdict string) Learning {
-	learning := Learning{Unit: unitOf(r.settings), Samples: r.samples, Losses: slices.Clone(r.lossCurve), HeldOut: r.heldOut(), Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep()}
+func (r *Record) learning(now time.Time, verdict string) Learning {
+	learning := Learning{
+		Unit: unitOf(r.settings), Samples: r.whole.weight, Losses: slices.Clone(r.lossCurve), Curve: r.whole.curve(), HeldOut: r.heldOut(),
+		Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep(),
+	}
 	if verdict == Healthy || verdict == Strained {
-		learning.SamplesPerS = r.samplesPerS()
+		learning.SamplesPerS, learning.FinishAtMs = r.samplesPerS(), r.finishAtMs(now)
 	}
 	return learning
 }

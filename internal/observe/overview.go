@@ -92,7 +92,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	o.Checkpoints, o.Pipelined = r.checkpointing(), r.settings.GetPipeline().GetMicrobatches() > 0
 	o.Suspects = r.suspects()
 	o.Health = r.health(now, o)
-	o.Learning = r.learning(o.Health.Verdict)
+	o.Learning = r.learning(now, o.Health.Verdict)
 	return o
 }
 

@@ -47,6 +47,7 @@ type Record struct {
 
 	samples       float64
 	lossCurve     []Loss
+	whole         wholeRun
 	speeds        []Speed
 	trend         trend
 	contributions []Contribution

@@ -2155,7 +2155,8 @@ type HandIn struct {
 	// Why the trainer's input was refused. The peer then sits the step out.
 	Refused string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The trainer's, if it gave one. It is only shown.
-	Loss *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	Loss   *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	Course *Course  `protobuf:"bytes,720,opt,name=course,proto3" json:"course,omitempty"`
 	// The Euclidean norm of the trainer's vector.
 	Norm float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	// In a pipeline: the entry that opened the step, and the contributions that are folded into this hand-in, in their order.
@@ -2242,6 +2243,13 @@ func (x *HandIn) GetLoss() float32 {
 		return *x.Loss
 	}
 	return 0
+}
+
+func (x *HandIn) GetCourse() *Course {
+	if x != nil {
+		return x.Course
+	}
+	return nil
 }
 
 func (x *HandIn) GetNorm() float32 {
@@ -3637,7 +3645,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06Uplink\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x02R\x06budget\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xb8\x02\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xe8\x02\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
@@ -3645,7 +3653,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x17\n" +
 	"\x06trains\x18\xd2\x01 \x01(\bR\x06trains\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x17\n" +
-	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01\x12\x12\n" +
+	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01\x12.\n" +
+	"\x06course\x18\xd0\x05 \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04norm\x12\x14\n" +
 	"\x05entry\x18\x05 \x01(\x04R\x05entry\x12A\n" +
 	"\rcontributions\x18\x06 \x03(\v2\x1b.swarmweave.v1.ContributionR\rcontributionsB\a\n" +
@@ -3779,25 +3788,26 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Controls)(nil),            // 48: swarmweave.v1.Controls
 	(*Measures)(nil),            // 49: swarmweave.v1.Measures
 	(*Sketch)(nil),              // 50: swarmweave.v1.Sketch
-	(*Host)(nil),                // 51: swarmweave.v1.Host
-	(*WorkReport)(nil),          // 52: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 53: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 54: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 55: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 56: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 57: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 58: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 59: swarmweave.v1.CheckpointsRequest
-	(*CopyRequest)(nil),         // 60: swarmweave.v1.CopyRequest
-	(*Offer)(nil),               // 61: swarmweave.v1.Offer
-	(*RecipeReply)(nil),         // 62: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 63: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 64: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 65: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 66: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 67: swarmweave.v1.Volunteer
-	(*CopyReply)(nil),           // 68: swarmweave.v1.CopyReply
-	(*Wanted)(nil),              // 69: swarmweave.v1.Wanted
+	(*Course)(nil),              // 51: swarmweave.v1.Course
+	(*Host)(nil),                // 52: swarmweave.v1.Host
+	(*WorkReport)(nil),          // 53: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 54: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 55: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 56: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 57: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 58: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 59: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 60: swarmweave.v1.CheckpointsRequest
+	(*CopyRequest)(nil),         // 61: swarmweave.v1.CopyRequest
+	(*Offer)(nil),               // 62: swarmweave.v1.Offer
+	(*RecipeReply)(nil),         // 63: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 64: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 65: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 66: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 67: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 68: swarmweave.v1.Volunteer
+	(*CopyReply)(nil),           // 69: swarmweave.v1.CopyReply
+	(*Wanted)(nil),              // 70: swarmweave.v1.Wanted
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3842,54 +3852,55 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	30, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
 	31, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
 	50, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	37, // 42: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
-	16, // 43: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	51, // 44: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
-	20, // 45: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 46: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 47: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 48: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	52, // 49: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	19, // 50: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	53, // 51: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	54, // 52: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 53: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 54: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 55: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 56: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 57: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 58: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 59: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 60: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	55, // 61: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	56, // 62: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	57, // 63: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	58, // 64: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 65: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 66: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	59, // 67: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 68: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 69: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	60, // 70: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
-	61, // 71: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
-	2,  // 72: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 73: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	62, // 74: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	63, // 75: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	64, // 76: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	65, // 77: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 78: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	42, // 79: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	66, // 80: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	67, // 81: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 82: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	68, // 83: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
-	69, // 84: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
-	72, // [72:85] is the sub-list for method output_type
-	59, // [59:72] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	51, // 42: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
+	37, // 43: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
+	16, // 44: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	52, // 45: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	20, // 46: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 47: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 48: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 49: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	53, // 50: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	19, // 51: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	54, // 52: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	55, // 53: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 54: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 55: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 56: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 57: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 58: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 59: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 60: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 61: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	56, // 62: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	57, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	58, // 64: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	59, // 65: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 66: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 67: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	60, // 68: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 69: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 70: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	61, // 71: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
+	62, // 72: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
+	2,  // 73: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 74: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	63, // 75: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	64, // 76: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	65, // 77: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	66, // 78: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 79: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	42, // 80: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	67, // 81: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	68, // 82: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 83: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	69, // 84: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
+	70, // 85: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
+	73, // [73:86] is the sub-list for method output_type
+	60, // [60:73] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -1362,6 +1362,61 @@ func (x *Scale) GetLately() *Scale {
 	return nil
 }
 
+// A Course is where a step lies in the trainers' schedule, by their word. It is only shown.
+type Course struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the organiser's factor.
+	LearningRate *float32 `protobuf:"fixed32,1,opt,name=learning_rate,json=learningRate,proto3,oneof" json:"learning_rate,omitempty"`
+	// That of all the steps after this one, if the run's length is known.
+	WeightLeft    *float64 `protobuf:"fixed64,2,opt,name=weight_left,json=weightLeft,proto3,oneof" json:"weight_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Course) Reset() {
+	*x = Course{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Course) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Course) ProtoMessage() {}
+
+func (x *Course) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Course.ProtoReflect.Descriptor instead.
+func (*Course) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Course) GetLearningRate() float32 {
+	if x != nil && x.LearningRate != nil {
+		return *x.LearningRate
+	}
+	return 0
+}
+
+func (x *Course) GetWeightLeft() float64 {
+	if x != nil && x.WeightLeft != nil {
+		return *x.WeightLeft
+	}
+	return 0
+}
+
 // A Receipt is the one outcome of a stage's step.
 type Receipt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1438,6 +1493,10 @@ type Receipt struct {
 	Guard *Guard `protobuf:"bytes,210,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together.
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
+	// Only in a commit, and only shown: its time in Unix milliseconds, the norm of the stage's result, and its members' median course.
+	AtMs       int64   `protobuf:"varint,720,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	ResultNorm float32 `protobuf:"fixed32,721,opt,name=result_norm,json=resultNorm,proto3" json:"result_norm,omitempty"`
+	Course     *Course `protobuf:"bytes,722,opt,name=course,proto3" json:"course,omitempty"`
 	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
 	Conducts []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
 	// The stage's last step that a release without checkpoints has decided, or 0. Those releases leave it out.
@@ -1448,7 +1507,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1519,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1532,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -1777,6 +1836,27 @@ func (x *Receipt) GetNorm() float64 {
 	return 0
 }
 
+func (x *Receipt) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Receipt) GetResultNorm() float32 {
+	if x != nil {
+		return x.ResultNorm
+	}
+	return 0
+}
+
+func (x *Receipt) GetCourse() *Course {
+	if x != nil {
+		return x.Course
+	}
+	return nil
+}
+
 func (x *Receipt) GetConducts() []*Conduct {
 	if x != nil {
 		return x.Conducts
@@ -1804,7 +1884,7 @@ type Conduct struct {
 
 func (x *Conduct) Reset() {
 	*x = Conduct{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1896,7 @@ func (x *Conduct) String() string {
 func (*Conduct) ProtoMessage() {}
 
 func (x *Conduct) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1909,7 @@ func (x *Conduct) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
 func (*Conduct) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Conduct) GetId() uint64 {
@@ -1871,7 +1951,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1963,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1976,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1924,7 +2004,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2016,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2029,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -1986,7 +2066,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2078,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2091,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Dataset) GetName() string {
@@ -2049,7 +2129,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2141,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2154,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -2119,7 +2199,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2211,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2224,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -2219,7 +2299,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2311,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2324,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -2296,7 +2376,7 @@ type Council struct {
 
 func (x *Council) Reset() {
 	*x = Council{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2388,7 @@ func (x *Council) String() string {
 func (*Council) ProtoMessage() {}
 
 func (x *Council) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2401,7 @@ func (x *Council) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Council.ProtoReflect.Descriptor instead.
 func (*Council) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Council) GetFormed() uint32 {
@@ -2359,7 +2439,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2451,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2464,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proof) GetDealt() *Dealt {
@@ -2427,7 +2507,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2519,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2532,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -2495,7 +2575,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2587,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2600,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -2595,7 +2675,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2687,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2719,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2731,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2782,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2794,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2807,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -2833,7 +2913,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2925,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2938,7 @@ func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Totals.ProtoReflect.Descriptor instead.
 func (*Receipt_Totals) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Receipt_Totals) GetMembers() uint32 {
@@ -2893,7 +2973,7 @@ type Receipt_Voter struct {
 
 func (x *Receipt_Voter) Reset() {
 	*x = Receipt_Voter{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2985,7 @@ func (x *Receipt_Voter) String() string {
 func (*Receipt_Voter) ProtoMessage() {}
 
 func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2998,7 @@ func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Voter.ProtoReflect.Descriptor instead.
 func (*Receipt_Voter) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 2}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *Receipt_Voter) GetId() uint64 {
@@ -2954,7 +3034,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3046,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3059,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -3043,7 +3123,7 @@ type Dossier_Input struct {
 
 func (x *Dossier_Input) Reset() {
 	*x = Dossier_Input{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3135,7 @@ func (x *Dossier_Input) String() string {
 func (*Dossier_Input) ProtoMessage() {}
 
 func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3148,7 @@ func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier_Input.ProtoReflect.Descriptor instead.
 func (*Dossier_Input) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Dossier_Input) GetStep() uint64 {
@@ -3233,7 +3313,13 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12-\n" +
-	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"\xde\x12\n" +
+	"\x06lately\x18\xb0\x04 \x01(\v2\x14.swarmweave.v1.ScaleR\x06latelyJ\x04\b\x03\x10\x04\"z\n" +
+	"\x06Course\x12(\n" +
+	"\rlearning_rate\x18\x01 \x01(\x02H\x00R\flearningRate\x88\x01\x01\x12$\n" +
+	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
+	"weightLeft\x88\x01\x01B\x10\n" +
+	"\x0e_learning_rateB\x0e\n" +
+	"\f_weight_left\"\xc6\x13\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3282,7 +3368,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x125\n" +
 	"\x06voters\x18\xb6\x02 \x03(\v2\x1c.swarmweave.v1.Receipt.VoterR\x06voters\x12+\n" +
 	"\x05guard\x18\xd2\x01 \x01(\v2\x14.swarmweave.v1.GuardR\x05guard\x12\x12\n" +
-	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
+	"\x04norm\x18Z \x01(\x01R\x04norm\x12\x14\n" +
+	"\x05at_ms\x18\xd0\x05 \x01(\x03R\x04atMs\x12 \n" +
+	"\vresult_norm\x18\xd1\x05 \x01(\x02R\n" +
+	"resultNorm\x12.\n" +
+	"\x06course\x18\xd2\x05 \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
 	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xb0\x03\n" +
 	"\x06Member\x12\x0e\n" +
@@ -3402,7 +3492,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -3418,101 +3508,103 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Slice)(nil),          // 11: swarmweave.v1.Slice
 	(*Drop)(nil),           // 12: swarmweave.v1.Drop
 	(*Scale)(nil),          // 13: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 14: swarmweave.v1.Receipt
-	(*Conduct)(nil),        // 15: swarmweave.v1.Conduct
-	(*Account)(nil),        // 16: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 17: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 18: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 19: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 20: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 21: swarmweave.v1.Dossier
-	(*Council)(nil),        // 22: swarmweave.v1.Council
-	(*Proof)(nil),          // 23: swarmweave.v1.Proof
-	(*Stamp)(nil),          // 24: swarmweave.v1.Stamp
-	(*Credence)(nil),       // 25: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 26: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 27: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 28: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 29: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 30: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 31: swarmweave.v1.Account.Line
-	(*Dossier_Input)(nil),  // 32: swarmweave.v1.Dossier.Input
-	(*WeightsFile)(nil),    // 33: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 34: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 35: swarmweave.v1.Suspension
-	(*Harm)(nil),           // 36: swarmweave.v1.Harm
-	(*Waiver)(nil),         // 37: swarmweave.v1.Waiver
-	(*Span)(nil),           // 38: swarmweave.v1.Span
-	(*Verdict)(nil),        // 39: swarmweave.v1.Verdict
-	(*StepKey)(nil),        // 40: swarmweave.v1.StepKey
-	(*Repair)(nil),         // 41: swarmweave.v1.Repair
-	(*Rollback)(nil),       // 42: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 43: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 44: swarmweave.v1.Guard
-	(*Mark)(nil),           // 45: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 46: swarmweave.v1.Contribution
+	(*Course)(nil),         // 14: swarmweave.v1.Course
+	(*Receipt)(nil),        // 15: swarmweave.v1.Receipt
+	(*Conduct)(nil),        // 16: swarmweave.v1.Conduct
+	(*Account)(nil),        // 17: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 18: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 19: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 20: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 21: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 22: swarmweave.v1.Dossier
+	(*Council)(nil),        // 23: swarmweave.v1.Council
+	(*Proof)(nil),          // 24: swarmweave.v1.Proof
+	(*Stamp)(nil),          // 25: swarmweave.v1.Stamp
+	(*Credence)(nil),       // 26: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 27: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 28: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 29: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 30: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 31: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 32: swarmweave.v1.Account.Line
+	(*Dossier_Input)(nil),  // 33: swarmweave.v1.Dossier.Input
+	(*WeightsFile)(nil),    // 34: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 35: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 36: swarmweave.v1.Suspension
+	(*Harm)(nil),           // 37: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 38: swarmweave.v1.Waiver
+	(*Span)(nil),           // 39: swarmweave.v1.Span
+	(*Verdict)(nil),        // 40: swarmweave.v1.Verdict
+	(*StepKey)(nil),        // 41: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 42: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 43: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 44: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 45: swarmweave.v1.Guard
+	(*Mark)(nil),           // 46: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 47: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	33, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	34, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	34, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	35, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	35, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	36, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
-	37, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	38, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	38, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	38, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	39, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	36, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	37, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	38, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	39, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	39, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	39, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	40, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	8,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	8,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	8,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
 	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	27, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	28, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	28, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	29, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	11, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	11, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	12, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	28, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	29, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	29, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	30, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	40, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
-	41, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
-	42, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	23, // 30: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
-	43, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	43, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	41, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	42, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	43, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	24, // 30: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
+	44, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	44, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 33: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	13, // 34: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	30, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	44, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	15, // 37: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	31, // 38: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	20, // 39: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	18, // 40: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	20, // 41: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	18, // 42: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	45, // 43: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	20, // 44: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	20, // 45: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	20, // 46: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	20, // 47: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	32, // 48: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	19, // 49: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	20, // 50: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	24, // 51: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	26, // 52: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 53: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	46, // 54: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	31, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	45, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	14, // 37: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
+	16, // 38: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	32, // 39: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	21, // 40: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	19, // 41: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	21, // 42: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	19, // 43: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	46, // 44: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	21, // 45: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	21, // 46: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	21, // 47: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	21, // 48: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	33, // 49: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	20, // 50: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	21, // 51: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	25, // 52: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	27, // 53: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 54: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	47, // 55: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -3527,16 +3619,17 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

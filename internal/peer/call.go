@@ -49,6 +49,7 @@ func (c *call) request() core.Request {
 		Op: c.Op, Step: c.Step, Trainer: replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last},
 		Stage: c.Stage, NamesHistory: c.History != "", Weight: c.Weight, Loss: c.Loss, LearningRateFactor: c.LearningRateFactor,
 		Idle: c.Idle, Repeats: c.Repeats, Contributes: c.Contributes, Serial: c.Serial, Trainers: int(c.Trainers),
+		Course: &pb.Course{LearningRate: c.LearningRate, WeightLeft: c.WeightLeft},
 	}
 }
 

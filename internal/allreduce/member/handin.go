@@ -23,7 +23,8 @@ type Input struct {
 	makeup makeup
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
-	Loss   *float32 // likewise
+	Loss   *float32   // likewise
+	Course *pb.Course // likewise
 	// Trains says that it is a gradient.
 	Trains bool
 }

@@ -245,7 +245,8 @@ func (m *Member) Report(now time.Time, report *pb.Report) {
 	if h := m.handIns[s.Step]; h != nil {
 		report.HandIn = &pb.HandIn{
 			Id: h.HandIn, Weight: h.Weight, Norm: h.norm, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused, Sketch: h.Sketch, Loss: h.Loss, Trains: h.Trains,
-			Entry: h.makeup.entry, Contributions: h.makeup.contributions,
+			Course: h.Course,
+			Entry:  h.makeup.entry, Contributions: h.makeup.contributions,
 		}
 	}
 	if m.missedStep != 0 && m.missedStep+recentSteps >= s.Step {

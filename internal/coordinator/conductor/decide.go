@@ -35,6 +35,7 @@ func (s *stage) decide(now time.Time) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
 		receipt.Norm, receipt.LostMicrobatches = s.resultNorm(), s.lostMicrobatches()
+		s.noteFigures(now, receipt)
 		switch objection := warrant.Check(s.evidence(now, receipt)); {
 		case objection == nil:
 			s.store(now, receipt)

@@ -180,16 +180,21 @@ func (c *commons) neededMemoryBytes(v *volunteer) uint64 {
 	return uint64(c.work().StageBytes())
 }
 
-// resultNorm is the norm of the result that a pipeline's stage commits: the median of what its holders have measured.
+// resultNorm is the norm of the result that a pipeline's stage commits.
 func (s *stage) resultNorm() float64 {
+	if !s.isPipelined() {
+		return 0
+	}
+	return s.measuredNorm()
+}
+
+// measuredNorm is the median of what the result's holders have measured.
+func (s *stage) measuredNorm() float64 {
 	var squares []float64
 	for _, seat := range s.seats {
 		if holds, _ := seat.Confirms(); holds && seat.progress.GetNorms().GetResultSquares() < math.Inf(1) {
 			squares = append(squares, max(0, seat.progress.GetNorms().GetResultSquares()))
 		}
-	}
-	if !s.isPipelined() {
-		return 0
 	}
 	return math.Sqrt(upperMedian(squares))
 }

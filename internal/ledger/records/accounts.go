@@ -14,11 +14,7 @@ import (
 func (b *Book) Contributions(ctx context.Context) ([]*pb.Account_Line, error) {
 	var accounts []*pb.Account
 	for stage := range b.Settings().Stages {
-		found, err := b.store.Read(ctx, clientv3.OpGet(accountKey(stage), clientv3.WithSerializable()))
-		if err != nil {
-			return nil, err
-		}
-		account, err := decode[pb.Account](found.Value(0))
+		account, err := atHand[pb.Account](ctx, b, accountKey(stage))
 		if err == nil {
 			account, err = b.upToDate(ctx, stage, account)
 		}

@@ -28,6 +28,9 @@ const (
 	invitesFromKey = "invites-from"
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
+	// chronicledKey says how far the chronicle's pages go.
+	chronicledKey = "chronicled"
+	heldOutKey    = "held-out"
 
 	planPrefix         = "plan/"
 	firstStepPrefix    = "first-step/"
@@ -84,6 +87,9 @@ func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
 func usesKey(ticket uint64) string      { return usesPrefix + number(ticket) }
 func inviteKey(serial uint64) string    { return invitePrefix + number(serial) }
 func withdrawnKey(ticket uint64) string { return withdrawnPrefix + number(ticket) }
+
+// chronicleKey holds the page that has a step's figures.
+func chronicleKey(step uint64) string { return "chronicle/" + number(step/pageSteps) }
 
 func accountKey(stage uint32) string      { return "account/" + number(uint64(stage)) }
 func firstWeightsKey(stage uint32) string { return firstWeightsPrefix + number(uint64(stage)) }

@@ -23,8 +23,10 @@ func (b *Book) Prune(ctx context.Context, keep Retention) error {
 	if err != nil {
 		return err
 	}
-	if err := b.settleAccounts(ctx); err != nil { // Only now, so that they have every receipt that is to go.
-		return err
+	for _, settle := range []func(context.Context) error{b.settleChronicle, b.settleAccounts} {
+		if err := settle(ctx); err != nil { // Only now, so that they have every receipt that is to go.
+			return err
+		}
 	}
 	versions, firstSteps, err := b.readNumbers(ctx, firstStepKey(0), firstStepKey(never))
 	if err != nil {

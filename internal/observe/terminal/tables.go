@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/trainer"
@@ -43,6 +44,12 @@ func Run(to io.Writer, o observe.Overview) error {
 	}
 	if l := o.Learning; l.SamplesPerS > 0 {
 		fmt.Fprintf(to, "It trains on %s %s a second.\n", observe.Figure(l.SamplesPerS), l.Unit)
+	}
+	if l := o.Learning; l.Samples > 0 {
+		fmt.Fprintf(to, "It has had %.0f %s.\n", l.Samples, l.Unit)
+	}
+	if atMs := o.Learning.FinishAtMs; atMs > 0 {
+		fmt.Fprintf(to, "At its recent speed, it will finish on %s.\n", time.UnixMilli(atMs).Format("2 January 2006 at 15:04 MST"))
 	}
 	if p := o.Pacing; p != nil {
 		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)

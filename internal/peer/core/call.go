@@ -47,6 +47,7 @@ type Request struct {
 	NamesHistory       bool
 	Weight             float64
 	Loss               *float32
+	Course             *pb.Course
 	LearningRateFactor float64
 	Idle, Repeats      bool
 	Contributes        bool

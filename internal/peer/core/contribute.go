@@ -213,7 +213,7 @@ func (c *Call) Offer(now time.Time, input member.Input, refusal error) (isTaken 
 	if c.isCoded { // only a target counts the inspection's time
 		begun = c.inspectedAt
 	}
-	input.Sketch, input.Loss, input.Trains = c.Sketch, c.Loss, c.At != nil
+	input.Sketch, input.Loss, input.Course, input.Trains = c.Sketch, c.Loss, c.Course, c.At != nil
 	err := c.bind(now) // first, as its length may have been right for the stage that the peer has left
 	switch {
 	case c.claim != nil:

@@ -75,10 +75,12 @@ function ticks(most, about = 4) {
   return Array.from({length: Math.ceil((most || 1) / step) + 1}, (_, i) => +(i * step).toPrecision(6));
 }
 
-// plot draws a scale up to most, and whatever draw makes of the scale's top.
-function plot(most, unit, draw) {
-  const marks = ticks(most), top = marks.at(-1);
-  return h("div.plot", marks.map(mark => h("div.rule", {style: `bottom:${percent(mark / top)}`}, h("span", `${mark}${unit}`))), draw(top));
+// plot draws a scale from least to most, and whatever draw makes of the scale's top and bottom.
+function plot(most, unit, draw, least = 0) {
+  const step = ticks(Math.max(most - least, Math.abs(most) / 1000))[1], below = Math.floor(least / step);
+  const marks = Array.from({length: Math.max(1, Math.ceil((most || +!least) / step) - below) + 1}, (_, i) => +((below + i) * step).toPrecision(6));
+  const top = marks.at(-1), bottom = marks[0];
+  return h("div.plot", marks.map(mark => h("div.rule", {style: `bottom:${percent((mark - bottom) / (top - bottom))}`}, h("span", `${mark}${unit}`))), draw(top, bottom));
 }
 
 // columns lays steps side by side, and numbers as many of them as fit.

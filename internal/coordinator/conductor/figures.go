@@ -1,0 +1,35 @@
+package conductor
+
+import (
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// noteFigures adds to a commit what only the run's chronicle needs. They are medians, so no one member sets them.
+func (s *stage) noteFigures(now time.Time, receipt *pb.Receipt) {
+	receipt.AtMs, receipt.ResultNorm = now.UnixMilli(), float32(min(s.measuredNorm(), math.MaxFloat32))
+	var rates, weightsLeft []float64
+	for _, seat := range s.seats {
+		course := seat.handIn().GetCourse()
+		if course == nil || !seat.isMember() || seat.Weight() == 0 {
+			continue
+		}
+		if rate := course.LearningRate; rate != nil {
+			rates = append(rates, float64(*rate))
+		}
+		if left := course.WeightLeft; left != nil {
+			weightsLeft = append(weightsLeft, *left)
+		}
+	}
+	if len(rates)+len(weightsLeft) > 0 {
+		receipt.Course = &pb.Course{}
+	}
+	if len(rates) > 0 {
+		receipt.Course.LearningRate = new(float32(upperMedian(rates)))
+	}
+	if len(weightsLeft) > 0 {
+		receipt.Course.WeightLeft = new(upperMedian(weightsLeft))
+	}
+}

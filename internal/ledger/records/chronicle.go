@@ -1,0 +1,121 @@
+package records
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/commonweal/swarmweave/internal/ledger/chronicle"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A page of the chronicle has so many steps. It takes about 10 KB, and the newest is written again each minute.
+const pageSteps = 256
+
+// Chronicle returns the run's figures after a step, and all its held-out losses, as far as this coordinator's copy goes.
+// If the stages are no pipeline, they are the first stage's.
+func (b *Book) Chronicle(ctx context.Context, after uint64) (*pb.Chronicle, error) {
+	all, err := b.unsettledChronicle(ctx, after)
+	if err != nil {
+		return nil, err
+	}
+	// Read last, the pages have whatever was pruned meanwhile.
+	pages, err := readAll[pb.Chronicle](ctx, b, chronicleKey(after+1), chronicleKey(never), clientv3.WithSerializable())
+	if err != nil {
+		return nil, err
+	}
+	var settled []*pb.Figures
+	for _, page := range pages {
+		settled = append(settled, page.Steps...)
+	}
+	all.Steps = slices.DeleteFunc(joined(settled, all.Steps), func(f *pb.Figures) bool { return f.Step <= after || f.Step > all.LastStep })
+	heldOut, err := atHand[pb.Chronicle](ctx, b, heldOutKey)
+	all.HeldOut = heldOut.GetHeldOut()
+	return all, err
+}
+
+// NoteHeldOut keeps the losses that an archive has reported.
+func (b *Book) NoteHeldOut(ctx context.Context, reported []*pb.Exports_Loss) error {
+	_, err := update(ctx, b, heldOutKey, func(kept *pb.Chronicle) *pb.Chronicle {
+		if all := chronicle.WithHeldOut(kept.GetHeldOut(), reported); !slices.Equal(all, kept.GetHeldOut()) {
+			return &pb.Chronicle{HeldOut: all}
+		}
+		return kept
+	})
+	return err
+}
+
+// settleChronicle enters every step in its page, once. It may stop anywhere, as the mark of how far it has come goes last.
+func (b *Book) settleChronicle(ctx context.Context) error {
+	fresh, err := b.unsettledChronicle(ctx, 0)
+	if err != nil {
+		return err
+	}
+	for len(fresh.Steps) > 0 {
+		key := chronicleKey(fresh.Steps[0].Step)
+		count := slices.IndexFunc(fresh.Steps, func(f *pb.Figures) bool { return chronicleKey(f.Step) != key })
+		if count < 0 {
+			count = len(fresh.Steps)
+		}
+		_, err := update(ctx, b, key, func(page *pb.Chronicle) *pb.Chronicle {
+			return &pb.Chronicle{Steps: joined(page.GetSteps(), fresh.Steps[:count])}
+		})
+		if err != nil {
+			return err
+		}
+		fresh.Steps = fresh.Steps[count:]
+	}
+	_, err = update(ctx, b, chronicledKey, func(mark *pb.Chronicle) *pb.Chronicle {
+		if mark.GetLastStep() >= fresh.LastStep {
+			return mark
+		}
+		return fresh
+	})
+	return err
+}
+
+// unsettledChronicle has the steps after one that are in no page yet.
+func (b *Book) unsettledChronicle(ctx context.Context, after uint64) (*pb.Chronicle, error) {
+	fresh, err := atHand[pb.Chronicle](ctx, b, chronicledKey)
+	if err != nil {
+		return nil, err
+	}
+	isFirst := fresh.LastStep == 0
+	stages := make([][]*pb.Receipt, b.Settings().Stages)
+	if b.Settings().Pipeline.GetMicrobatches() == 0 {
+		stages = stages[:1]
+	}
+	from := max(fresh.LastStep+1, after)     // a reader's last step again, for its rollbacks
+	for stage := range uint32(len(stages)) { // the first stage first: a step's receipts are stored together
+		if stages[stage], err = readAll[pb.Receipt](ctx, b, receiptKey(stage, from), receiptKey(stage, never), clientv3.WithSerializable()); err != nil {
+			return nil, err
+		}
+	}
+	if isFirst && after == 0 {
+		account, err := atHand[pb.Account](ctx, b, accountKey(0))
+		if err != nil {
+			return nil, err
+		}
+		fresh.WeightBefore = chronicle.WeightBefore(account, stages[0])
+	}
+	chronicle.Extend(fresh, stages[0], stages[1:]...)
+	return fresh, nil
+}
+
+// joined adds those of some steps that are later than the first ones.
+func joined(first, more []*pb.Figures) []*pb.Figures {
+	for len(first) > 0 && len(more) > 0 && more[0].Step <= first[len(first)-1].Step {
+		more = more[1:]
+	}
+	return slices.Concat(first, more)
+}
+
+// atHand reads a record from this coordinator's copy. One that is not there is empty.
+func atHand[T any, R record[T]](ctx context.Context, b *Book, key string) (R, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(key, clientv3.WithSerializable()))
+	if err != nil {
+		return nil, err
+	}
+	return decode[T, R](found.Value(0))
+}
