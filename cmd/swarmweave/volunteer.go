@@ -74,9 +74,13 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
 		Hours:  c.Hours, Resting: restIn(c.Dir), Log: log,
 	}
+	found := gpus.Find(ctx)
 	if v.Recalls = []volunteer.Recall{volunteer.Paused(c.Dir)}; c.Yield {
-		v.Recalls = append(v.Recalls, gpus.Watch(ctx, gpus.Find(ctx)))
+		v.Recalls = append(v.Recalls, gpus.Watch(ctx, found))
 	}
+	home, _ := os.UserHomeDir() // without one, there is none to hide
+	v.Reporter = &volunteer.Reporter{Send: config.Describe, GPUs: gpus.Models(ctx, found), Home: home}
+	log.Info(volunteer.WhatIsReported)
 	stopWatching, err := c.watch(context.WithoutCancel(ctx), line)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/internal/volunteer/launcher"
 )
 
@@ -61,7 +62,7 @@ const consentNote = `Read it in %s
 The signature is that of the invite's run, whose organiser chose the name above.
 %s
 That holds for any code that this run publishes later, too.
-`
+` + volunteer.WhatIsReported + "\n"
 
 const confinedNote = "The code can use your GPUs and your network, but none of your files that you have not allowed."
 

@@ -109,3 +109,20 @@ func TestAVolunteerWhoseCapIsSpentRestsUntilItsNewBillingDay(t *testing.T) {
 	dir, _ := startVolunteer(t, []string{"TZ=UTC"}, "--dir="+folder, "--monthly-gb=1", fmt.Sprint("--billing-day=", day.Day()), "true")
 	eventuallyPrints(t, dir, "--monthly-gb; back "+day.Format("Mon 2 Jan"), "status", "--dir="+folder)
 }
+
+func TestTheOrganiserSeesWhyAVolunteerFails(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	const driver = "#!/bin/sh\ncase $1 in *name) echo 'GPU-1, Tiny 100';; *memory.total) echo '0, GPU-1, 8000';; esac\n"
+	testkit.Check(t, os.WriteFile(home+"/nvidia-smi", []byte(driver), 0o700))
+	dir, _ := startVolunteer(t, []string{"HOME=" + home, "PATH=" + home + ":" + os.Getenv("PATH"), "CUDA_VISIBLE_DEVICES=0"},
+		"sh", "-c", `printf 'a secret\nOSError: no %s/data/a.bin\033[2J\n' "$HOME"; exit 3`)
+	var printed string
+	testkit.Eventually(t, "the error in the status", func() bool {
+		printed, _ = swarmweave(t, dir, "status", "--dir=run")
+		return strings.Contains(printed, "1 still fail")
+	})
+	if !strings.Contains(printed, "\"OSError: no …/a.bin\ufffd[2J (exit status 3)\"") || !strings.Contains(printed, "on Tiny 100 (1)") || strings.Contains(printed, "secret") {
+		t.Error(printed)
+	}
+}

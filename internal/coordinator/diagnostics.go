@@ -9,12 +9,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/doctor/speed"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// The diagnostics service answers `swarmweave doctor`.
+// The diagnostics service answers `swarmweave doctor`, and hears why volunteers fail.
 type diagnostics struct {
 	pb.UnimplementedDiagnosticsServer
 	watcher *watcher
@@ -39,6 +40,16 @@ func (d *diagnostics) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsR
 		Values: settings.Values, DeadlineMs: uint32(1000*run.DeadlineS + 0.5), VectorBytes: run.VectorBytes,
 		Peers: d.watcher.someOpenPeers(who.ID), RelayRate: uint64(d.watcher.relayRate), PeerRate: run.PeerBytesPerS,
 	}, nil
+}
+
+// Describe keeps what a volunteer says of its machine.
+func (d *diagnostics) Describe(ctx context.Context, report *pb.MachineReport) (*pb.MachineReply, error) {
+	who, err := d.watcher.caller(ctx, identity.Peer)
+	if err != nil {
+		return nil, err
+	}
+	d.watcher.WithRecord(func(*observe.Record) { d.watcher.machines.Hear(time.Now(), who.ID, who.Name, report) })
+	return &pb.MachineReply{}, nil
 }
 
 // Upload times the caller's uplink.

@@ -37,8 +37,9 @@ type watcher struct {
 
 	recordMu sync.Mutex
 	record   *observe.Record
-	settings *pb.Settings // of the record
-	peekedAt sync.Map     // by coordinator's address
+	settings *pb.Settings     // of the record
+	machines observe.Machines // they outlast the record
+	peekedAt sync.Map         // by coordinator's address
 
 	isolation isolation // only run uses it
 }
@@ -216,7 +217,13 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 // Overview sums the record up.
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
-	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
+	w.mu.Lock()
+	revoked := slices.Clone(w.revoked)
+	w.mu.Unlock()
+	w.WithRecord(func(r *observe.Record) {
+		overview = r.Overview(time.Now(), coordinators)
+		overview.Fleet = w.machines.Fleet(time.Now(), revoked)
+	})
 	overview.Terms = observe.DescribeTerms(w.resizedSettings(context.Background()), w.controls(context.Background()))
 	if w.signsCode.Load() {
 		overview.Terms = overview.Terms.WithSharedKey()

@@ -34,6 +34,7 @@ type Overview struct {
 	PeerBytesPerS float64 `json:"peer_bytes_per_s"`
 
 	Suspects []Suspect `json:"suspects,omitempty"`
+	Fleet    Fleet     `json:"fleet"`
 
 	Peers        map[string]int `json:"peers"` // by state
 	Coordinators []Coordinator  `json:"coordinators"`

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -55,17 +56,33 @@ func (s Script) Run(ctx context.Context) error {
 			time.AfterFunc(hurriedEnd, end)
 		}
 	})()
-	if err := cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind
-		return err
+	if err := cmd.Wait(); err != nil && !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind
+		output.flush()
+		return exit{err, output.complaint}
 	}
 	return nil
 }
+
+// An exit is a script's failure, with what it has said of that.
+type exit struct {
+	error
+	complaint string
+}
+
+func (e exit) Unwrap() error { return e.error }
+
+// An error's line begins as Python's, the ready trainer's or uv's do. Other output is never reported.
+var errorLine = regexp.MustCompile(`^(\[rank\d+\]: )?([\w.]*(Error|Exception)\b|swarmweave(-train|\.[\w.]+):|(\S+: )?error:|\s*×)`)
 
 // lines keeps a script's half-written line from running into the peer's log. Of a progress bar, which is redrawn
 // after a carriage return, it passes on the last drawing.
 type lines struct {
 	to      io.Writer
 	partial []byte
+	// complaint is the last error's line, with the next few if they are indented. One long before the end is not its cause.
+	complaint  string
+	linesSince int
+	isWhole    bool
 }
 
 func (l *lines) Write(text []byte) (int, error) {
@@ -82,7 +99,22 @@ func (l *lines) Write(text []byte) (int, error) {
 
 func (l *lines) flush() {
 	if len(l.partial) > 0 {
+		l.listen(l.partial[:min(len(l.partial), 2048)])
 		_, _ = l.to.Write(append(bytes.TrimRight(l.partial, "\r\n"), '\n')) // a log that fails must not end the script
 		l.partial = nil
+	}
+}
+
+func (l *lines) listen(line []byte) {
+	const mostContinued, mostLinesSince = 3, 40
+	switch l.linesSince++; {
+	case errorLine.Match(line):
+		l.complaint, l.linesSince, l.isWhole = string(line), 0, false
+	case l.linesSince > mostLinesSince:
+		l.complaint = ""
+	case l.complaint != "" && !l.isWhole && l.linesSince <= mostContinued && line[0] == ' ':
+		l.complaint += string(line)
+	default:
+		l.isWhole = true
 	}
 }

@@ -42,8 +42,9 @@ type Volunteer struct {
 	// Allowance is nil on a line without a cap.
 	Allowance *allowance.Allowance
 	// Resting, unless it is nil, is told why no peer runs and until when, and an empty text when that is over.
-	Resting func(why string)
-	Log     *slog.Logger
+	Resting  func(why string)
+	Reporter *Reporter
+	Log      *slog.Logger
 }
 
 // A failure is a trainer's, which a new start may mend.
@@ -78,6 +79,9 @@ func (v Volunteer) Run(ctx context.Context) error {
 	defer v.keepCounting()()
 	for backoff := firstBackoff; v.await(ctx, v.capEnds) && v.await(ctx, v.recallEnds); {
 		err := v.prepareAndWork(ctx)
+		if err != nil && !errors.Is(err, errResting) {
+			v.Reporter.failed(ctx, err)
+		}
 		failed, isFailure := errors.AsType[failure](err)
 		switch {
 		case isFailure && !IsFatal(failed.error):
@@ -103,7 +107,7 @@ func (v Volunteer) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	if v.Prepare == nil || v.mustRest() {
+	if v.Reporter.allow(); v.Prepare == nil || v.mustRest() {
 		return nil
 	}
 	working, stop := context.WithCancelCause(ctx)
@@ -148,6 +152,7 @@ func (v Volunteer) work(ctx context.Context) error {
 	var err error
 	select {
 	case <-enrolled:
+		go v.Reporter.keepUp(working)
 		err = v.train(working)
 	case <-working.Done():
 	}
@@ -209,6 +214,7 @@ func (v Volunteer) follow(ctx context.Context, enrolled chan struct{}) {
 		}
 		if err == nil && status.CountedSteps > logged.CountedSteps {
 			logged, loggedAt = status, time.Now()
+			v.Reporter.counted(ctx)
 			v.Log.Info("progress", "run_at_step", status.Step, "steps_given", status.CountedSteps, "samples_given", fmt.Sprintf("%.0f", status.CountedWeight))
 		}
 	}

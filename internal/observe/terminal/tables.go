@@ -61,6 +61,7 @@ func Run(to io.Writer, o observe.Overview) error {
 	}
 	fmt.Fprintf(to, "\nPeers: %d at work, %d resting, %d out, %d silent, %d waiting for a seat.\n",
 		o.Peers[observe.Member], o.Peers[observe.Resting], o.Peers[observe.Out], o.Peers[observe.Silent], o.Peers[observe.Waiting])
+	fleet(to, o.Fleet, o.AtMs)
 	for _, c := range o.Coordinators {
 		fmt.Fprintf(to, "Coordinator %s is %s.\n", c.Address, c.State)
 	}

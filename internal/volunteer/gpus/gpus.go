@@ -32,6 +32,26 @@ func Find(ctx context.Context) []GPU {
 	return large(all)
 }
 
+// Models names those of some GPUs, as in "2 × NVIDIA GeForce RTX 3090".
+func Models(ctx context.Context, some []GPU) string {
+	if len(some) == 0 {
+		return ""
+	}
+	var names []string
+	for row := range strings.Lines(ask(ctx, "--query-gpu=uuid,name", "--format=csv,noheader")) {
+		uuid, name, _ := strings.Cut(row, ",")
+		if slices.ContainsFunc(some, func(gpu GPU) bool { return gpu.uuid == uuid }) {
+			names = append(names, strings.TrimSpace(name))
+		}
+	}
+	slices.Sort(names)
+	text := cmp.Or(strings.Join(slices.Compact(names), " and "), "unnamed GPU")
+	if len(some) > 1 {
+		return fmt.Sprint(len(some), " × ", text)
+	}
+	return text
+}
+
 // parse leaves out a GPU that tells no memory, as one that shares the host's does.
 func parse(table string) (all []GPU) {
 	for row := range strings.Lines(strings.ReplaceAll(table, ",", " ")) {

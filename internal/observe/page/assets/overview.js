@@ -6,10 +6,12 @@ function overviewView(run) {
   return [
     verdictCard(run),
     tiles(run),
+    failuresCard(run.fleet),
     ...learningCards(run),
     precisionCard(run),
     card("Stages", "Each bar is the time that one peer's link needs in a round. Orange ones hold the rest back.", stageCards(run)),
     roundsCard(run),
+    machinesCard(run.fleet),
     card("Lately", "Drops and aborts, newest first.", notes(run)),
   ];
 }

@@ -100,3 +100,17 @@ function absences(peer) {
     h("span.where", roundLink({stage, step: from_step}), to_step > from_step && ` to ${to_step}`),
     h("span", h("span.badge.silent", reason.replaceAll("_", " ")), " ", detail))));
 }
+
+const tallyLines = tallies => tallies.map(({text, machines}) => h("div", h("bdi", text), ` (${machines})`));
+
+function failuresCard({failures}) {
+  const row = failure => h("tr", [failure.failing, failure.machines, failure.times].map(count => h("td.number", count)),
+    h("td", {style: "white-space:normal;overflow-wrap:anywhere;min-width:20em"}, h("bdi", failure.text)), h("td", clock(failure.last_at_ms)),
+    h("td", tallyLines(failure.gpus)), h("td", tallyLines(failure.releases)), h("td", failure.some.map(who => h("div", h("bdi", who.name)))));
+  return failures && card("Why volunteers fail", "Each one's last error of the past day, in its own words.",
+    table([["Still failing", "Machines", "Failures"].map(text => h("th.number", text)), ["Error", "Last", "GPUs", "Releases", "Such as"].map(text => h("th", text))],
+      failures.map(row)));
+}
+
+const machinesCard = ({gpus, releases}) => gpus && card("Volunteers' machines", "By their own word.",
+  table([h("th", "GPUs"), h("th", "Releases")], h("tr", h("td", tallyLines(gpus)), h("td", tallyLines(releases)))));
