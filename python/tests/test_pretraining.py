@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import csv
 import functools
 import itertools
 import random
@@ -54,6 +55,11 @@ class Run:
     def commits(self):
         return [receipt for receipt in self.swarm.receipts() if not receipt.aborted and receipt.stage == 0]
 
+    def history(self):
+        """By column."""
+        rows = list(csv.DictReader(self.swarm.control("history").splitlines()))
+        return {name: [float(row[name] or "nan") for row in rows] for name in rows[0].keys() - {"time"}}
+
     def weights(self):
         return {name: w for wrapper in self.wrappers for name, w in wrapper.part.module.named_parameters()}
 
@@ -78,7 +84,7 @@ def run(tmp_path, swarm_of, together, monkeypatch):
     return run
 
 
-def plainly(job, batches, shares):
+def plainly(job, batches, shares, gradient_norms):
     torch.manual_seed(0)
     model = LlamaForCausalLM(job.config)
     hidden = [w for name, w in model.named_parameters() if "_proj" in name]
@@ -90,7 +96,7 @@ def plainly(job, batches, shares):
     for tokens, share in zip(batches, shares, strict=True):
         model.zero_grad()
         model(tokens, labels=tokens).loss.backward()
-        torch.nn.utils.clip_grad_norm_(model.parameters(), 1)
+        gradient_norms.append(float(torch.nn.utils.clip_grad_norm_(model.parameters(), 1)))
         for optimizer in (muon, adamw):
             for group in optimizer.param_groups:
                 group["lr"] = 0.01 * share
@@ -124,7 +130,13 @@ def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, over
 
     for index, receipt in enumerate(run.commits() if stages > 1 else ()):
         batches[index] = torch.cat([job.microbatch(receipt.microbatches_before + n) for n in (0, 1)])
-    first, model = plainly(job, [batches[index] for index in range(12)], [0.5, *[1] * 8, 0.75, 0.5, 0.25])
+    shares, norms = [0.5, *[1] * 8, 0.75, 0.5, 0.25], []
+    first, model = plainly(job, [batches[index] for index in range(12)], shares, norms)
+    history = run.history()
+    assert history["learning_rate"] == pytest.approx([0.01 * share for share in shares])
+    assert history["total_weight"] == [STEP_TOKENS * (1 + index) for index in range(12)]
+    assert history["workers"] == [stages] * 12
+    assert overlap or history["gradient_norm"] == pytest.approx(norms, rel=1e-3)
     found, wanted = run.weights(), dict(model.named_parameters())
     assert found.keys() == wanted.keys()
     assert all(group["lr"] == 0 for wrapper in run.wrappers for group in wrapper.part.optimizer.param_groups)

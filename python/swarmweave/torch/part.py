@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 import json
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import IO, Any, Protocol
 
 import torch
@@ -93,6 +93,7 @@ class Part:
         self.may_shorten = False  # whether its wrapper keeps the residuals of short vectors
         self.local_factor: float | None = None  # the organiser's, as those have had it
         self.own_weight = 0.0  # that of its last hand-in
+        self.weight_left: Callable[[int], float] | None = None  # in the run after so many updates. It is only shown.
         self.estimates = norms.of(self.module)
         self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
         self._places = _places(self.optimizer)

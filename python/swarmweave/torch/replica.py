@@ -17,7 +17,7 @@ from .. import vectors
 from ..client import Patience
 from ..errors import Aborted, BadInput, Changed, Dropped, Error, Gone, Stale, Stopped, Unavailable, WrongRecipe
 from ..messages import Json, Receipt
-from ..peer import Peer, in_background
+from ..peer import LARGEST_LOSS, Peer, in_background
 from . import edition, recipe, rehearsal, second, usage
 from .desk import Desk
 from .lookahead import Lookahead
@@ -277,7 +277,7 @@ class Replica:
         rehearse_schedule(self.part)
         self._saver.expose()
         loan = contextlib.ExitStack() if pool.path else pool.loan
-        hand_in = loan.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
+        hand_in = loan.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss)) | self._course()
         then()
         pool.serials.append(serial)
         pool.path, pool.weight = pool.path or hand_in.get("input"), pool.weight + weight
@@ -375,6 +375,16 @@ class Replica:
         """Notes an error that catching up will mend, unless it has gone on for too long."""
         self._patience.bear(error)
 
+    def _course(self) -> Json:
+        """What the run's history shows of the next update. An outer optimizer's rate is not the one that people mean."""
+        part = self.part
+        rate = None if part.is_outer else part.optimizer.param_groups[0].get("lr")
+        is_known = isinstance(rate, float | int | torch.Tensor) and 0 <= float(rate) < LARGEST_LOSS
+        return {
+            "learning_rate": float(rate or 0) if is_known else None,
+            "weight_left": part.weight_left(part.updates + 1) if part.weight_left else None,
+        }
+
     def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
         """Copies the gradients, and returns the call that hands them in and waits for the average."""
         rehearse_schedule(self.part)
@@ -382,7 +392,7 @@ class Replica:
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
         offer = self._residuals.offer(self.part, weight, (self.doubts - self._roundings, self.part.edition))
         hand_in = holding.enter_context(self.peer.packed({**usage.to_average(self.part), **offer.short}, weight, loss))
-        hand_in["learning_rate_factor"] = self.part.local_factor
+        hand_in |= {"learning_rate_factor": self.part.local_factor, **self._course()}
 
         def average() -> Json:
             with holding:

@@ -38,6 +38,7 @@ class Job:
         index, limits = self.data.index, self.config.get_text_config()
         self.vocabulary: int = limits.vocab_size
         self.decays_by_shape = False  # as in a run that an older release began, whose groups cannot change
+        self.runs_microbatches = 0  # if a pipeline's steps have another count than the settings say
         self.reshuffles = True  # whether each epoch of a pipeline has an order of its own
         if index.length > (most := getattr(limits, "max_position_embeddings", index.length)):
             raise Error(f"the samples have {index.length} tokens, and the model takes {most}: shard with that --length")
@@ -115,8 +116,13 @@ class Job:
         cut = functools.partial(causal_lm.cut, stage=stage, stages=self.settings.stages)
         module = hollow.stage_of(self.new_model, cut) if self.settings.stages > 1 else self.new_model()
         part = Part(module.to(device), *self.optimize(module))
-        part.settings = dict(self.agreed)
+        part.settings, part.weight_left = dict(self.agreed), self.tokens_left
         return part
+
+    def tokens_left(self, updates: int) -> int:
+        """The page's finishing date follows from this."""
+        microbatches = max(0, self.settings.steps - updates) * (self.runs_microbatches or self.settings.microbatches)
+        return microbatches * self.step_tokens // self.settings.microbatches
 
     def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.Optimizer, LRScheduler | None]:
         """Norms and biases do not decay. Muon takes the hidden matrices, short vectors all, and AdamW the rest."""

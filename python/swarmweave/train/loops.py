@@ -61,6 +61,7 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         overlap_until=settings.steps * settings.overlap,
         settings=job.agreed,
     )
+    optimizer.part.weight_left = job.tokens_left
     _check_step_size(job, _differences(peer, optimizer.part, 0), peer.edition or 0)
     batches = _dealt(job, peer, lambda: optimizer.steps)
     while optimizer.steps < settings.steps:
@@ -133,6 +134,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         log.debug("step %d in stage %d: microbatches %s, ends %s", work.step, work.stage, work.microbatches, work.ends)
         _report(work.receipt, f"; this machine did {len(work.microbatches)} microbatches")
         if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
+            job.runs_microbatches = count
             _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
 
 
