@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/staged"
@@ -166,6 +167,16 @@ func TestInABrowser(t *testing.T) {
 	b.value(`location.hash = ""`)
 	b.sees("Tokens or samples a second")
 	b.counts(".lines path", 3)
+	whole := &pb.Chronicle{LastStep: 5000, WeightLeft: new(1e6)}
+	for step := range whole.LastStep {
+		whole.Steps = append(whole.Steps, &pb.Figures{Step: step + 1, Weight: 4e6, Loss: new(2.5 + 80/float32(10+step))})
+	}
+	run.WithRecord(func(r *observe.Record) {
+		r.Chronicled(0, whole)
+		run.Machines.Hear(run.Now, 1, "ada", &pb.MachineReport{Gpus: "Tiny 100", Release: "0.3.0", Error: "Error: " + hostile, Failures: 22})
+	})
+	b.sees("Why volunteers fail", "Error: "+hostile, "Tiny 100 (1)", "Loss over the whole run", "Step 5000", "so far\n20B", "Finishes")
+	b.counts(".lines path", 4)
 	testkit.Check(t, stopCoordinator())
 	b.sees("this page is out of date")
 	b.tour("file://" + filepath.ToSlash(saved))

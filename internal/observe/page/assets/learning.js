@@ -34,7 +34,7 @@ const fromZero = values => [0, Math.max(...values)];
 const pastTheStart = values => [Math.min(...values), Math.max(...values.slice(Math.floor(values.length / 25)))];
 
 function learningCards({learning: {losses, curve, held_out, speeds, unit}}) {
-  const goesFurtherBack = curve?.length > 1 && !(losses?.[0].step <= curve[0].step);
+  const goesFurtherBack = curve?.length > 1 && !(losses?.length >= curve.length);
   return [
     goesFurtherBack && curveCard("Loss over the whole run", "`swarmweave history` has every step's.", curve, "loss", pastTheStart),
     curveCard("Loss", "The mean of what each step's trainers gave, by their weights.", losses, "loss", pastTheStart),

@@ -22,7 +22,9 @@ const (
 
 // A Run has peers of 100 Mbit/s. In each stage the first seat has an uplink of 10 Mbit/s, and the others own equal slices.
 type Run struct {
-	Now time.Time
+	// Machines may be changed within WithRecord.
+	Machines observe.Machines
+	Now      time.Time
 	// Glance is what the next Show shows. Tests may change it.
 	Glance       *pb.Glance
 	Coordinators []string
@@ -66,7 +68,10 @@ func (r *Run) WithRecord(use func(*observe.Record)) {
 
 // Overview sums the record up.
 func (r *Run) Overview() (overview observe.Overview) {
-	r.WithRecord(func(record *observe.Record) { overview = record.Overview(r.Now, r.Coordinators) })
+	r.WithRecord(func(record *observe.Record) {
+		overview = record.Overview(r.Now, r.Coordinators)
+		overview.Fleet = r.Machines.Fleet(r.Now, nil)
+	})
 	return overview
 }
 
