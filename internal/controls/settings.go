@@ -68,15 +68,47 @@ func (c Change) changeSettings(next *pb.Controls) {
 	}
 }
 
-// Pipeline is that of the steps under a plan, or nil.
+// Pipeline is that of the steps under a plan once its batch has grown, or nil.
 func Pipeline(run *pb.Settings, plan *pb.Plan) *pb.Pipeline {
 	count := plan.GetControls().GetMicrobatches()
 	if count == 0 {
 		return run.GetPipeline()
 	}
 	pipeline := pb.ShallowCopy(run.Pipeline)
-	pipeline.Microbatches, pipeline.Surplus = count, plan.Surplus
+	pipeline.Microbatches, pipeline.Surplus, pipeline.Growth = count, plan.Surplus, nil
 	return pipeline
+}
+
+// PipelineAt is that of one step under its plan, or nil. MicrobatchesBefore is right with it for the next step too.
+func PipelineAt(run *pb.Settings, plan *pb.Plan, step uint64) *pb.Pipeline {
+	grown := Pipeline(run, plan)
+	if len(grown.GetGrowth()) == 0 {
+		return grown
+	}
+	pipeline := pb.ShallowCopy(grown)
+	var steps, microbatches uint64 // of the phases that are over
+	for _, phase := range grown.Growth {
+		if step <= phase.LastStep {
+			pipeline.Microbatches = phase.Microbatches
+			break
+		}
+		steps, microbatches = phase.LastStep, microbatches+(phase.LastStep-steps)*uint64(phase.Microbatches)
+	}
+	pipeline.Surplus, pipeline.Growth = int64(microbatches-steps*uint64(pipeline.Microbatches)), nil
+	return pipeline
+}
+
+// CheckGrowth refuses phases that are out of order, or in which the batch does not grow.
+func CheckGrowth(pipeline *pb.Pipeline) error {
+	const mostPhases, mostSteps = 256, 1 << 40
+	var last *pb.Pipeline_Phase
+	for i, phase := range pipeline.GetGrowth() {
+		isRising := phase.LastStep > last.GetLastStep() && phase.Microbatches > last.GetMicrobatches()
+		if last = phase; !isRising || phase.Microbatches >= pipeline.Microbatches || phase.LastStep > mostSteps || i >= mostPhases {
+			return errors.New("--growth takes up to 256 pairs such as 100:8,300:16, in which both numbers rise from 1 up, and the second stays below --microbatches")
+		}
+	}
+	return nil
 }
 
 // MicrobatchesBefore counts those of all steps before one, given that step's pipeline. Trainers choose their samples by it.
@@ -86,7 +118,7 @@ func MicrobatchesBefore(pipeline *pb.Pipeline, step uint64) uint64 {
 
 // Surplus is that of a plan, given the one before, which may be nil.
 func Surplus(run *pb.Settings, last, next *pb.Plan) int64 {
-	had := MicrobatchesBefore(Pipeline(run, last), next.FirstStep)
+	had := MicrobatchesBefore(PipelineAt(run, last, next.FirstStep), next.FirstStep)
 	return int64(had - (next.FirstStep-1)*uint64(Pipeline(run, next).GetMicrobatches()))
 }
 

@@ -44,7 +44,7 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 		}
 	case glance.PipingMs != nil:
 		stage.isPiping = true
-		done := float64(r.glance.MicrobatchesDone) / max(1, float64(controls.Pipeline(r.settings, r.lastPlan).GetMicrobatches()))
+		done := float64(r.glance.MicrobatchesDone) / max(1, float64(controls.PipelineAt(r.settings, r.lastPlan, stage.Step).GetMicrobatches()))
 		stage.Phase, stage.ElapsedS, stage.Progress = "microbatches", inSeconds(*glance.PipingMs), rounded(min(1, done))
 	case glance.Rehearsing:
 		stage.Phase = "measuring"

@@ -42,7 +42,9 @@ type Pipeline struct {
 	// A step's microbatches may run while the step before is open. The recipe decides this too, unless the organiser has.
 	Overlap bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	// Only in an order: as in its plan.
-	Surplus       int64 `protobuf:"zigzag64,590,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	Surplus int64 `protobuf:"zigzag64,590,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	// Only in the run's settings, in order. A count that the organiser sets replaces them.
+	Growth        []*Pipeline_Phase `protobuf:"bytes,720,rep,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,11 +142,71 @@ func (x *Pipeline) GetSurplus() int64 {
 	return 0
 }
 
+func (x *Pipeline) GetGrowth() []*Pipeline_Phase {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
+}
+
+// A Phase is early steps that have fewer microbatches, from the one after the phase before.
+type Pipeline_Phase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastStep      uint64                 `protobuf:"varint,1,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	Microbatches  uint32                 `protobuf:"varint,2,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pipeline_Phase) Reset() {
+	*x = Pipeline_Phase{}
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pipeline_Phase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pipeline_Phase) ProtoMessage() {}
+
+func (x *Pipeline_Phase) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pipeline_Phase.ProtoReflect.Descriptor instead.
+func (*Pipeline_Phase) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Pipeline_Phase) GetLastStep() uint64 {
+	if x != nil {
+		return x.LastStep
+	}
+	return 0
+}
+
+func (x *Pipeline_Phase) GetMicrobatches() uint32 {
+	if x != nil {
+		return x.Microbatches
+	}
+	return 0
+}
+
 var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\"\xb9\x02\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\"\xbb\x03\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12$\n" +
@@ -154,7 +216,11 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x05forgo\x18\x06 \x01(\x02R\x05forgo\x12\x12\n" +
 	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
-	"\asurplus\x18\xce\x04 \x01(\x12R\asurplusB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\x126\n" +
+	"\x06growth\x18\xd0\x05 \x03(\v2\x1d.swarmweave.v1.Pipeline.PhaseR\x06growth\x1aH\n" +
+	"\x05Phase\x12\x1b\n" +
+	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x12\"\n" +
+	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatchesB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_pipeline_proto_rawDescOnce sync.Once
@@ -168,16 +234,18 @@ func file_swarmweave_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_pipeline_proto_rawDescData
 }
 
-var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
-	(*Pipeline)(nil), // 0: swarmweave.v1.Pipeline
+	(*Pipeline)(nil),       // 0: swarmweave.v1.Pipeline
+	(*Pipeline_Phase)(nil), // 1: swarmweave.v1.Pipeline.Phase
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: swarmweave.v1.Pipeline.growth:type_name -> swarmweave.v1.Pipeline.Phase
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -191,7 +259,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_pipeline_proto_rawDesc), len(file_swarmweave_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

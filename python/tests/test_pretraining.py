@@ -159,6 +159,38 @@ def test_short_vectors_learn_through_an_edition(run):
         job_of(run.folder, shorter=4, stages=2)
 
 
+@pytest.mark.parametrize(("stages", "overlap"), [(1, False), (1, True), (2, False), (2, True)])
+def test_a_batch_grows_and_the_rate_follows_the_tokens(run, monkeypatch, stages, overlap):
+    monkeypatch.setattr("torch.optim._muon._zeropower_via_newtonschulz", orthogonalised)
+    given = RECIPE | {"stages": stages, "overlap": overlap, "microbatches": 4, "rows": 1, "steps": None}
+    given |= {"growth": [[3 * 15, 1], [8 * 15, 2]], "warmup_tokens": 5 * 15, "tokens": 21 * 15, "decay_tokens": 13 * 15}
+    counts, shares = [1, 1, 1, 2, 2, 2, 4, 4, 4], [0.2, 0.4, 0.6, 1, 1, 1, 12 / 14, 8 / 14, 4 / 14]
+    read, microbatch = set(), Job.microbatch
+    monkeypatch.setattr(Job, "microbatch", lambda job, number: read.add(number) or microbatch(job, number))
+    job = run.train(**given)
+
+    history, befores = run.history(), [0, *itertools.accumulate(counts)]
+    assert history["weight"] == [15 * count for count in counts]
+    assert history["learning_rate"] == pytest.approx([0.01 * share for share in shares])
+    assert [job.tokens_left(updates) for updates in range(10)] == [15 * (21 - before) for before in befores]
+    if stages > 1:
+        assert [receipt.microbatches_before for receipt in run.commits()] == befores[:-1]
+        assert set(range(21)) <= read
+    if stages > 1 and not overlap:
+        batches = [torch.cat([job.microbatch(n) for n in range(*ends)]) for ends in itertools.pairwise(befores)]
+        first, model = plainly(job, batches, shares, [])
+        found = run.weights()
+        assert all((found[name] - w).norm() < 1e-3 * (w - first[name]).norm() for name, w in model.named_parameters())
+
+
+@pytest.mark.parametrize("growth", [[[9, 2], [8, 3]], [[9, 2], [10, 2]], [[9, 0]], [[9, 1.5]], [[9, 4]], [9, 2], [[9]]])
+def test_a_growth_that_is_none_is_refused(growth):
+    with pytest.raises(swarmweave.Error, match="growth"):
+        settings._parse(
+            {"model": "m", "data": "d", "steps": 9, "learning_rate": 1, "microbatches": 4, "growth": growth}
+        )
+
+
 def test_tokens_are_not_counted_in_steps_of_another_size(run):
     run.train(until=2, steps=None, tokens=1e9, microbatches=1)
     with pytest.raises(swarmweave.Error, match="has had steps of 15 tokens, and these settings make them 30"):

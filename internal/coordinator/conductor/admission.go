@@ -23,7 +23,7 @@ func (s *stage) admission() admission.Stage {
 			IsRefused: seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.hasWaited(),
 		}
 	})
-	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.Pipeline(s.settings, s.plan).GetMicrobatches()
+	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.PipelineAt(s.settings, s.plan, s.step).GetMicrobatches()
 	return admission.Stage{Seats: seats, Last: s.last, HasBatch: hasBatch}
 }
 

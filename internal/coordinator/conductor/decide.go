@@ -185,7 +185,7 @@ func (s *stage) settle(now time.Time, receipt *pb.Receipt) {
 }
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {
-	pipeline := controls.Pipeline(s.settings, s.plan)
+	pipeline := controls.PipelineAt(s.settings, s.plan, s.step)
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),

@@ -41,7 +41,7 @@ func CheckSettings(s *pb.Settings) error {
 	case s.Pipeline.GetMicrobatches() > controls.MostMicrobatches || s.Pipeline.RoomBytes() > 1e9:
 		return errors.New("--microbatches may be a million at most, and --uncoded-bytes and --activation-bytes a billion")
 	}
-	return nil
+	return controls.CheckGrowth(s.Pipeline)
 }
 
 // ReadSettings is given a way to look up one key.

@@ -68,8 +68,14 @@ class Pace:
 class Gatherer:
     """Sums gradients until they are due. With no `target`, each is due at once."""
 
-    def __init__(self, replica: Replica, target: float | None, overlap_until: int) -> None:
-        self._replica, self.overlap_until = replica, overlap_until
+    def __init__(
+        self,
+        replica: Replica,
+        target: float | None,
+        overlap_until: int,
+        early_batch: Callable[[int], float] | None = None,
+    ) -> None:
+        self._replica, self.overlap_until, self._early_batch = replica, overlap_until, early_batch
         self._pace = Pace(target) if target else None
         if self._pace:
             self._pace.lose_track(replica.part.figures)
@@ -167,6 +173,8 @@ class Gatherer:
     def _drop_if_outdated(self) -> None:
         """The sums are for one step, and of one load's weights or a guess that counted. So none is over a step old."""
         replica = self._replica
+        if self._pace and self._early_batch:
+            self._pace.target = self._early_batch(replica.part.updates + (replica.under_way is not None))
         if (purpose := (replica.next_step, replica.loads, replica.false_guesses)) != self._purpose:
             self._clear()
             self._purpose = purpose

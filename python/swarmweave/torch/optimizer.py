@@ -3,7 +3,7 @@
 import contextlib
 import time
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -50,6 +50,8 @@ class Optimizer(Wrapper):
         # differ in speed. Among eight that differ tenfold, whose batches were sleeps, 65% of the compute counted in
         # place of 18% (journal/67-a-global-batch.md).
         global_batch: float | None = None,
+        # Gives the global batch of the step that follows so many, if that grows. Name its schedule in `settings`.
+        early_batch: Callable[[int], float] | None = None,
         # Off by default, as gradients are then taken at a guess of the weights, and it needs the run's last step. Set
         # it when averaging is much of a step. Eight peers reached a loss in 124 to 131 s in place of 150 to 155 s, on
         # one small model; hundreds were not measured (journal/96-looking-ahead.md).
@@ -58,6 +60,8 @@ class Optimizer(Wrapper):
     ) -> None:
         optimizer, scheduler = join(optimizer, scheduler)
         super().__init__(peer, optimizer, scheduler, weight)
+        if early_batch and not global_batch:
+            raise Error("early_batch goes with global_batch, which is the size that it grows to: give both")
         if (run := peer.check_recipe()).stages > 1:
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)
@@ -77,7 +81,9 @@ class Optimizer(Wrapper):
         self._replica.catch_up()
         self._show_statistics(is_idle=True)
         self.zero_grad()
-        self._gatherer = Gatherer(self._replica, global_batch, overlap_until) if global_batch or overlap_until else None
+        self._gatherer = (
+            Gatherer(self._replica, global_batch, overlap_until, early_batch) if global_batch or overlap_until else None
+        )
         self._resumed_at, self._was_late = time.monotonic(), False
 
     @property

@@ -376,7 +376,7 @@ class Replica:
         self._patience.bear(error)
 
     def _course(self) -> Json:
-        """What the run's history shows of the next update. An outer optimizer's rate is not the one that people mean."""
+        """What the run's history shows of the next update. An outer optimizer's rate would mislead."""
         part = self.part
         rate = None if part.is_outer else part.optimizer.param_groups[0].get("lr")
         is_known = isinstance(rate, float | int | torch.Tensor) and 0 <= float(rate) < LARGEST_LOSS

@@ -51,6 +51,8 @@ class Job:
             self.agreed["mixture"] = self.mixture.encode()
         if settings.schedule == "wsd":  # a recipe samples a schedule at too few steps to be sure to see the decay
             self.agreed["decay"] = [settings.steps - settings.decay_steps, settings.steps, settings.final_share]
+        if settings.phases:
+            self.agreed["growth"] = self.growth
         if settings.counts_tokens:
             self.agreed["step_tokens"] = self.step_tokens
         written, _ = PreTrainedConfig.get_config_dict(described_in, revision=settings.revision)
@@ -119,10 +121,21 @@ class Job:
         part.settings, part.weight_left = dict(self.agreed), self.tokens_left
         return part
 
+    @property
+    def growth(self) -> str:
+        """As `swarmweave init` takes it."""
+        return ",".join(f"{last}:{count}" for last, count in self.settings.phases)
+
+    def tokens_after(self, updates: int) -> int:
+        """Those of the step that follows so many."""
+        return self.settings.microbatches_after(updates) * self.step_tokens // self.settings.microbatches
+
     def tokens_left(self, updates: int) -> int:
         """The page's finishing date follows from this."""
-        microbatches = max(0, self.settings.steps - updates) * (self.runs_microbatches or self.settings.microbatches)
-        return microbatches * self.step_tokens // self.settings.microbatches
+        settings = self.settings
+        planned = settings.microbatches_in(settings.steps) - settings.microbatches_in(updates)
+        microbatches = (settings.steps - updates) * self.runs_microbatches or planned
+        return max(0, microbatches) * self.step_tokens // settings.microbatches
 
     def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.Optimizer, LRScheduler | None]:
         """Norms and biases do not decay. Muon takes the hidden matrices, short vectors all, and AdamW the rest."""

@@ -4,7 +4,7 @@ import functools
 import itertools
 import logging
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 
 import torch
@@ -58,6 +58,7 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         part.scheduler,
         max_grad_norm=settings.max_grad_norm or None,
         global_batch=job.step_tokens,
+        early_batch=job.tokens_after,
         overlap_until=settings.steps * settings.overlap,
         settings=job.agreed,
     )
@@ -75,7 +76,10 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
 
 def _dealt(job: Job, peer: Peer, steps: Callable[[], int]) -> Iterator[torch.Tensor]:
     """Fetches each batch while the one before is computed. The run deals each source's samples by themselves."""
-    stretch, step_samples = job.settings.stretch, job.settings.microbatches * job.settings.rows
+    stretch = job.settings.stretch
+
+    def weights() -> Sequence[float]:
+        return job.mixture.weights_at(job.settings.microbatches_in(steps()) * job.settings.rows)
 
     def stream(source: Data, first: int) -> Iterator[int]:
         name = f"{source.index.digest():.16} {job.settings.order}"  # the run may change to other data
@@ -85,9 +89,7 @@ def _dealt(job: Job, peer: Peer, steps: Callable[[], int]) -> Iterator[torch.Ten
             yield from range(first + starts[dealt], first + min(starts[dealt] + stretch, starts.stop))
 
     streams, chance = list(map(stream, job.sources, job.firsts)), random.Random()
-    numbers = (
-        next(*chance.choices(streams, job.mixture.weights_at(steps() * step_samples))) for _ in itertools.count()
-    )
+    numbers = (next(*chance.choices(streams, weights())) for _ in itertools.count())
     batches = zip(*[numbers] * job.settings.rows, strict=True)
     for fetched, _ in itertools.pairwise(in_background(functools.partial(job.samples, rows)) for rows in batches):
         yield fetched.result()
@@ -133,7 +135,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
             work = stage.step()
         log.debug("step %d in stage %d: microbatches %s, ends %s", work.step, work.stage, work.microbatches, work.ends)
         _report(work.receipt, f"; this machine did {len(work.microbatches)} microbatches")
-        if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
+        if work.receipt and (count := work.receipt.microbatches) != settings.microbatches_after(work.receipt.step - 1):
             job.runs_microbatches = count
             _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
 
@@ -156,6 +158,11 @@ def _check_step_size(job: Job, differing_in: Differences, editions: int) -> None
             raise Error(
                 f"the run has had steps of {size} tokens, and these settings make them {job.step_tokens}: "
                 "give the run's length, its warm-up and its decay in steps"
+            )
+        if "growth" in earlier:
+            raise Error(
+                "the run's batch has had another growth: keep that, "
+                "or give the run's length, its warm-up and its decay in steps"
             )
 
 

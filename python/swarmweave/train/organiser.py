@@ -29,7 +29,7 @@ def create(job: Job, file: Path, flags: Sequence[str]) -> int:
     job.tokenizer()
     job.samples(job.firsts[:-1])  # a server that cannot give one should not be found out by the volunteers
     given = {flag.partition("=")[0] for flag in flags}
-    if doubled := given & {"--stages", "--microbatches", "--overlap"}:
+    if doubled := given & {"--stages", "--microbatches", "--growth", "--overlap"}:
         raise Error(f"give {min(doubled).removeprefix('--')} in the settings file, and not as a flag")
     if any(source.index.vocabulary > job.vocabulary for source in job.sources):
         job.check_data()
@@ -78,12 +78,13 @@ def _save_config(job: Job, file: Path) -> None:
         raise Error(f"cannot write {saved} ({error.strerror}): copy {config} there yourself") from error
 
 
-def _pipeline_flags(job: Job) -> dict[str, int]:
+def _pipeline_flags(job: Job) -> dict[str, int | str]:
     with torch.no_grad():  # here the cut is tried on the whole model, which no volunteer has
         activation = causal_lm.cut(job.new_model(), 0, job.settings.stages)({"input_ids": job.microbatch(0)})
     return {
         "stages": job.settings.stages,
         "microbatches": job.settings.microbatches,
+        **({"growth": job.growth} if job.growth else {}),
         "activation-bytes": activation_bytes(activation, job.codec),
         "uncoded-bytes": min(activation_bytes(activation), MOST_ACTIVATION_BYTES),
     }

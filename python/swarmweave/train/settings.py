@@ -1,5 +1,6 @@
 """The settings file, which is all that the ready trainer is told."""
 
+import bisect
 import dataclasses
 import difflib
 import hashlib
@@ -49,6 +50,13 @@ def _is_mixture(rows: Any) -> bool:
     return starts[:1] == [0] and len(starts) == len(rows) and starts == sorted(set(starts))
 
 
+def _is_growth(rows: Any) -> bool:
+    if not isinstance(rows, list) or not all(isinstance(row, list) and len(row) == 2 for row in rows):
+        return False
+    columns = [list(column) for column in zip(*rows, strict=True)]
+    return all(all(map(_whole(1).allows, column)) and column == sorted(set(column)) for column in columns)
+
+
 TEXT = Rule("some text in quotes", lambda value: isinstance(value, str) and bool(value.strip()))
 SWITCH = Rule("true or false", lambda value: isinstance(value, bool))
 NUMBER = Rule("a number from 0 up", _is_number)
@@ -63,6 +71,10 @@ DIGEST = Rule("the 64 digits that `shard` printed", lambda value: bool(re.fullma
 MIXTURE = Rule(
     "rows such as [[0, 7, 3], [1e9, 1, 1]]: a count of tokens, rising from 0, and then each source's weight",
     _is_mixture,
+)
+GROWTH = Rule(
+    "rows such as [[1e9, 8], [5e9, 16]]: a count of tokens, and a step's microbatches until then, both rising",
+    _is_growth,
 )
 LENGTHS = {"tokens": "steps", "warmup_tokens": "warmup_steps", "decay_tokens": "decay_steps"}
 
@@ -84,6 +96,7 @@ class Settings:
     stretch: Annotated[int, _whole(1)] = 1
     stages: Annotated[int, _whole(1)] = 1
     microbatches: Annotated[int, _whole(1)] = 32
+    growth: Annotated[tuple[tuple[float, ...], ...], GROWTH] = ()
     rows: Annotated[int, _whole(1)] = 1
     schedule: Annotated[str, _one_of("cosine", "linear", "constant", "wsd")] = "cosine"
     warmup_steps: Annotated[int, _whole(0)] = 0
@@ -107,6 +120,7 @@ class Settings:
     codec: Annotated[str, _one_of("none", "bfloat16", "int8", "compact")] = "none"
     overlap: Annotated[bool, SWITCH] = False
     saved_config: str = ""  # no setting, but the file that `init` has left beside them, if it is there
+    phases: tuple[tuple[int, int], ...] = ()  # nor this, but `growth` with each row's last step in place of its tokens
 
     @property
     def sources(self) -> list[tuple[str, str]]:
@@ -123,10 +137,39 @@ class Settings:
     def counts_tokens(self) -> bool:
         return any(getattr(self, name) for name in LENGTHS)
 
+    def microbatches_after(self, updates: int) -> int:
+        """Those of the step that follows so many."""
+        return next((count for last, count in self.phases if updates < last), self.microbatches)
+
+    def microbatches_in(self, updates: int) -> int:
+        """Those of so many first steps together."""
+        spared = zip(self.phases, [*(count for _, count in self.phases), self.microbatches][1:], strict=True)
+        return updates * self.microbatches - sum(min(updates, last) * (more - count) for (last, count), more in spared)
+
     def in_steps(self, step_tokens: int) -> Self:
-        """Has each length that is given in tokens in steps too, rounded up."""
-        steps: dict[str, Any] = {to: -(-n // step_tokens) for name, to in LENGTHS.items() if (n := getattr(self, name))}
-        (converted := dataclasses.replace(self, **steps)).check_lengths()
+        """Has each length that is given in tokens in steps too, rounded up. It takes the size of a full-grown step."""
+        grown, microbatch_tokens = self, step_tokens // self.microbatches
+
+        def tokens_in(updates: int) -> int:
+            return grown.microbatches_in(updates) * microbatch_tokens
+
+        def steps_for(tokens: float) -> int:
+            return bisect.bisect_left(range(2**62), tokens, key=tokens_in)
+
+        for tokens, count in self.growth:
+            begun = grown.phases[-1][0] if grown.phases else 0
+            if (steps := -(-(int(tokens) - tokens_in(begun)) // (int(count) * microbatch_tokens))) > 0:
+                grown = dataclasses.replace(grown, phases=(*grown.phases, (begun + steps, int(count))))
+        steps = steps_for(self.tokens) or self.steps
+        if self.decay_tokens > (all_tokens := tokens_in(steps)):
+            raise Error(f"decay_tokens is {self.decay_tokens}, but the run has only {all_tokens} tokens")
+        converted = dataclasses.replace(
+            grown,
+            steps=steps,
+            warmup_steps=steps_for(self.warmup_tokens) or self.warmup_steps,
+            decay_steps=steps + 1 - steps_for(all_tokens - self.decay_tokens + 1) or self.decay_steps,
+        )
+        converted.check_lengths()
         return converted
 
     def check_lengths(self) -> None:
@@ -136,10 +179,11 @@ class Settings:
 
     def rate_share(self, updates: int) -> float:
         """The share of the learning rate for the step that follows so many."""
+        clock = self.microbatches_in if self.counts_tokens else int
         if updates < self.warmup_steps:
-            return (updates + 1) / self.warmup_steps
-        falls_from = self.steps - self.decay_steps if self.schedule == "wsd" else self.warmup_steps
-        gone = min(1.0, max(0, updates - falls_from) / max(1, self.steps - falls_from))
+            return clock(updates + 1) / clock(self.warmup_steps)
+        falls_from = clock(self.steps - self.decay_steps if self.schedule == "wsd" else self.warmup_steps)
+        gone = min(1.0, max(0, clock(updates) - falls_from) / max(1, clock(self.steps) - falls_from))
         left = {"cosine": (1 + math.cos(math.pi * gone)) / 2, "constant": 1.0}.get(self.schedule, 1 - gone)
         return self.final_share + (1 - self.final_share) * left
 
@@ -203,7 +247,8 @@ def pin(path: Path, values: Mapping[str, str | int]) -> None:
 
 
 def _parse(given: dict[str, Any]) -> Settings:
-    kinds = {name: kind for name, kind in get_type_hints(Settings, include_extras=True).items() if kind is not str}
+    hints = get_type_hints(Settings, include_extras=True)
+    kinds = {name: kind for name, kind in hints.items() if hasattr(kind, "__metadata__")}
     for name, value in given.items():
         if isinstance(value, dict):
             raise Error(f"the settings have no sections, such as [{name}]: put each on a plain line")
@@ -225,6 +270,8 @@ def _parse(given: dict[str, Any]) -> Settings:
         raise Error(f"data has {count} sources: give data_sha256 a digest for each, in the same order")
     if {len(row) - 1 for row in settings.mixture or [(0, 1)]} != {count}:
         raise Error(f"data has {count} sources: give each a weight in every row, as in mixture = {[[0] + [1] * count]}")
+    if settings.growth and settings.growth[-1][1] >= settings.microbatches:
+        raise Error(f"growth ends in a step of {settings.microbatches} microbatches: give its rows fewer than that")
     if not settings.counts_tokens:
         settings.check_lengths()
     if (settings.schedule == "wsd") != bool(given.keys() & {"decay_steps", "decay_tokens"}):
