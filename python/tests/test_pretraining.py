@@ -136,7 +136,8 @@ def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, over
     assert history["learning_rate"] == pytest.approx([0.01 * share for share in shares])
     assert history["total_weight"] == [STEP_TOKENS * (1 + index) for index in range(12)]
     assert history["workers"] == [stages] * 12
-    assert overlap or history["gradient_norm"] == pytest.approx(norms, rel=1e-3)
+    measured = slice(stages == 1, None)  # the guard begins after the first step
+    assert overlap or history["gradient_norm"][measured] == pytest.approx(norms[measured], rel=1e-3)
     found, wanted = run.weights(), dict(model.named_parameters())
     assert found.keys() == wanted.keys()
     assert all(group["lr"] == 0 for wrapper in run.wrappers for group in wrapper.part.optimizer.param_groups)

@@ -21,22 +21,23 @@ function learningTiles({learning: {losses, held_out, samples, samples_per_s, fin
 function curveCard(title, aside, points, key, rangeOf) {
   if (!(points?.length > 1)) return null;
   const first = points[0].step, last = points.at(-1).step, [least, most] = rangeOf(points.map(point => point[key]));
-  const place = (point, top, bottom) => `${(point.step - first) / (last - first)} ${Math.min(1, Math.max(0, (top - point[key]) / (top - bottom)))}`;
+  const place = (point, top, bottom) => `${(point.step - first) / (last - first)} ${(top - point[key]) / (top - bottom)}`;
+  const line = (top, bottom) => points.filter(point => point[key] <= Math.max(top, most)).map(point => place(point, top, bottom)).join("L");
   return card(title, aside,
     plot(most, "", (top, bottom) =>
-      h("svg.lines", {viewBox: "0 0 1 1", preserveAspectRatio: "none"}, h("path.up", {d: `M${points.map(point => place(point, top, bottom)).join("L")}`})), least),
+      h("svg.lines", {viewBox: "0 0 1 1", preserveAspectRatio: "none"}, h("path.up", {d: `M${line(top, bottom)}`})), least),
     h("div.caption.ends", h("span", `Step ${first}`), h("span", `Step ${last}`)));
 }
 
 const fromZero = values => [0, Math.max(...values)];
 
-// A run's first losses are so high that they would flatten the rest, so they may lie above the scale.
+// A run's first losses are so high that they would flatten the rest, so they may lie above the scale, and are then left out.
 const pastTheStart = values => [Math.min(...values), Math.max(...values.slice(Math.floor(values.length / 25)))];
 
 function learningCards({learning: {losses, curve, held_out, speeds, unit}}) {
   const goesFurtherBack = curve?.length > 1 && !(losses?.length >= curve.length);
   return [
-    goesFurtherBack && curveCard("Loss over the whole run", "`swarmweave history` has every step's.", curve, "loss", pastTheStart),
+    goesFurtherBack && curveCard("Loss over the whole run", "The command swarmweave history has every step's.", curve, "loss", pastTheStart),
     curveCard("Loss", "The mean of what each step's trainers gave, by their weights.", losses, "loss", pastTheStart),
     curveCard("Held-out loss", "Of the archive's exports, over the whole run.", held_out, "loss", pastTheStart),
     curveCard(`${capitalized(unit)} a second`, "By the trainers' weights.", speeds, "samples_per_s", fromZero),
