@@ -311,3 +311,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Attacking the answers](730-attacking-the-answers.md)
 - [Reading the replaced tests](731-reading-the-replaced-tests.md)
 - [The new step with 640 volunteers](626-the-new-step-at-640.md)
+- [The run's history](720-the-runs-history.md)
+- [Why volunteers fail](721-why-volunteers-fail.md)
+- [A growing batch](722-a-growing-batch.md)

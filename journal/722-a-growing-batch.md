@@ -1,0 +1,18 @@
+# A growing batch
+
+## The options
+
+Only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| The organiser runs `set --microbatches` | The plan begins at a step that nobody can name beforehand, so no schedule in tokens can be computed. |
+| More rows in each microbatch | It needs no coordinator, but a large model's microbatch has one row to begin with. |
+| **The count is a function of the step, in the run's settings** | Every step's place in the data follows from the settings alone. |
+
+`controls.PipelineAt` turns the phases into the count and the surplus that orders already carried, so peers know nothing of growth. The sum before a step is right for the next step too, which a peer that works ahead needs. Placement plans for the full-grown batch, so that nobody is moved or rested for a phase.
+
+A pipeline's phases go by the steps' numbers, and the rate by the updates. After aborts or a rewind the batch is therefore that many steps ahead of the rate. Going by updates would make a step's shape depend on the outcome of the one before, which overlap has not got.
+A data-parallel run sets its global batch by the updates. Its samples are dealt, so their order needs no care.
+
+With lengths in tokens, the rate is a function of the microbatches so far. Without growth that gives the same floats as before, as both terms of each ratio are whole numbers with one more factor, so stored recipes still match.
