@@ -51,7 +51,7 @@ func TestEveryFlagsVariableIsHeededOrRefused(t *testing.T) {
 // otherValue finds one that gives a flag something else than its default.
 func otherValue(t *testing.T, flag *kong.Flag, read func(...string) (any, error)) (string, any) {
 	usual, _ := read()
-	for _, value := range append(flag.EnumSlice(), os.DevNull, "true", "false", "7", "7s", "127.0.0.7", "01:00-02:00", "debug", "2030-01-01T00:00:00Z") {
+	for _, value := range append(flag.EnumSlice(), os.DevNull, "true", "false", "7", "7s", "127.0.0.7", "01:00-02:00", "7:2", "debug", "2030-01-01T00:00:00Z") {
 		if got, _ := read("--" + flag.Name + "=" + value); value != "" && !reflect.DeepEqual(got, usual) {
 			return value, got
 		}

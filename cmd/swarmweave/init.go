@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -55,10 +56,10 @@ type initCommand struct {
 
 	// Off by default, as it needs trainers that cut the model into stages. Turn it on when the model is too large for one
 	// volunteer. Its gain over a run that only averages was not measured (journal/13-the-pipeline.md).
-	Microbatches    uint32  `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
-	Growth          []phase `group:"Pipeline" placeholder:"STEP:COUNT" help:"Fewer at first: with 100:8,300:16 there are 8 up to step 100, and then 16 up to step 300."`
-	ActivationBytes uint32  `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
-	UncodedBytes    uint32  `group:"Pipeline" help:"The same without a codec, so that later code may choose a finer one."`
+	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
+	Growth          growth `group:"Pipeline" placeholder:"STEP:COUNT,..." help:"Fewer at first: with 100:8,300:16 there are 8 up to step 100, and then 16 up to step 300."`
+	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
+	UncodedBytes    uint32 `group:"Pipeline" help:"The same without a codec, so that later code may choose a finer one."`
 	// Off by default, as trainers must be written for it, and one that gives a recipe turns it on itself. It about halves
 	// the real job's step. Set it in a run with --values (journal/159-overlap.md).
 	Overlap bool `group:"Pipeline" help:"Run each step's microbatches while the step before is averaged. A recipe can ask for this too."`
@@ -77,16 +78,19 @@ type initCommand struct {
 	codeKeyFlag
 }
 
-type phase struct {
-	lastStep     uint64
-	microbatches uint32
-}
+type growth []*pb.Pipeline_Phase
 
-// UnmarshalText reads STEP:COUNT.
-func (p *phase) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text)+"\n", "%d:%d\n", &p.lastStep, &p.microbatches); err != nil {
-		return fmt.Errorf("%q is no STEP:COUNT, such as 100:8", text)
+// UnmarshalText reads pairs of STEP:COUNT, with commas between them.
+func (g *growth) UnmarshalText(text []byte) error {
+	var phases growth
+	for pair := range strings.SplitSeq(string(text), ",") {
+		phase := &pb.Pipeline_Phase{}
+		if _, err := fmt.Sscanf(pair+"\n", "%d:%d\n", &phase.LastStep, &phase.Microbatches); err != nil {
+			return fmt.Errorf("%q is no STEP:COUNT, such as 100:8", pair)
+		}
+		phases = append(phases, phase)
 	}
+	*g = phases
 	return nil
 }
 
@@ -103,11 +107,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, Overlap: c.Overlap, ActivationBytes: c.ActivationBytes, UncodedBytes: c.UncodedBytes,
-			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random", Forgo: c.Forgo,
+			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random", Forgo: c.Forgo, Growth: c.Growth,
 		},
-	}
-	for _, early := range c.Growth {
-		settings.Pipeline.Growth = append(settings.Pipeline.Growth, &pb.Pipeline_Phase{LastStep: early.lastStep, Microbatches: early.microbatches})
 	}
 	if err := c.create(settings); err != nil {
 		return err
