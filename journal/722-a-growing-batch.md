@@ -16,3 +16,8 @@ A pipeline's phases go by the steps' numbers, and the rate by the updates. After
 A data-parallel run sets its global batch by the updates. Its samples are dealt, so their order needs no care.
 
 With lengths in tokens, the rate is a function of the microbatches so far. Without growth that gives the same floats as before, as both terms of each ratio are whole numbers with one more factor, so stored recipes still match.
+
+## The check
+
+`scripts/life/pretraining.py` trains a tiny Llama from scratch in a ring of two stages, on two Parquet sources, with Muon and steps of 2, 4 and then 8 microbatches. While it is paused, the coordinator and both volunteers are killed, and an edition changes the mixture and orders the decay.
+In its first run, all 68 steps' losses in `history` were within 0.004% of one plain process's, and both held-out losses were 2.9673. That process has its own sizes and rates, but takes a microbatch's samples from the trainer's `Job`.
