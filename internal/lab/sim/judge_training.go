@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 )
@@ -47,6 +48,11 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) dr
 	if s := p.member.Schedule(); at.ahead && at.step == s.Step+1 {
 		if at.plan < s.Plan {
 			j.violate(plansInOrder, "%s computes ahead under plan %d, having acknowledged plan %d", p.name, at.plan, s.Plan)
+		}
+	} else if at.step == s.Step+1 { // its tasks have overtaken its schedule
+		plan := j.w.ledger.planFor(at.step)
+		if stage := at.stage % int(j.w.settings.Stages); at.plan != plan.Version || !slices.Contains(plans.PeersIn(plan, stage), p.id) {
+			j.violate(plansInOrder, "%s computes step %d for stage %d of plan %d, where plan %d does not put it", p.name, at.step, stage, at.plan, plan.Version)
 		}
 	} else if at.plan != s.Plan || at.stage%int(j.w.settings.Stages) != int(s.Stage) {
 		j.violate(plansInOrder, "%s computes for stage %d of plan %d, having acknowledged stage %d of plan %d", p.name, at.stage, at.plan, s.Stage, s.Plan)
