@@ -21,7 +21,14 @@ def last_step(s):
 def await_copy(s):
     """Waits until the archive has all that is decided so far, and returns the step that it claims in every stage."""
     step = last_step(s)
-    wait_for("the archive to catch up", lambda: summary(s).get("step", 0) >= step and "warning" not in summary(s))
+
+    def has_caught_up():
+        shown = summary(s)
+        # One that has lost its disk has a new key, and status warns of the old one.
+        of_the_lost = " ".join(f"Archive {a['id']}: {a['warning']}" for a in shown.get("others", []) if not a["running"])
+        return shown.get("step", 0) >= step and shown.get("warning", "") == of_the_lost
+
+    wait_for("the archive to catch up", has_caught_up)
     return step
 
 
