@@ -314,3 +314,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The run's history](720-the-runs-history.md)
 - [Why volunteers fail](721-why-volunteers-fail.md)
 - [A growing batch](722-a-growing-batch.md)
+- [A stage that repairs](661-a-stage-that-repairs.md)
