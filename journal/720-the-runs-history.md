@@ -42,3 +42,9 @@ The norm is the one that holders already measure. I guessed that they do so in e
 Event files are written with `protowire`, since TensorFlow's messages would bring a large dependency for six fields. TensorBoard's own reader is the check.
 
 On the page, the first 4% of the points do not set the scale. At first they were drawn along its top, which looked like a plateau, so now they are left out.
+
+## On real processes
+
+- TensorBoard 2.22's `EventAccumulator` read all seven series of a 68-step run, with the CSV's values. The suite does not repeat that, as it would need TensorBoard.
+- That run was then rewound to step 60, and trained to its end again. The history had steps 1 to 60 and 70 to 77, the same 41,328 tokens, and no longer the held-out loss of step 68.
+- A run of 7 steps that `009f696a` had stored opened with all 7, without times or rates.
