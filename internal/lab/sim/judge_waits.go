@@ -27,7 +27,7 @@ type work struct {
 
 func (j *judge) noteWork(at pass, takes time.Duration) {
 	if j.w.dealsLong && at.microbatch >= usualMicrobatches {
-		j.extraWork = append(j.extraWork, work{span{j.w.now, j.w.now + takes}, at.step, at.stage})
+		j.extraWork = append(j.extraWork, work{span{j.w.now, j.w.now + takes}, at.step, at.stage % int(j.w.settings.Stages)})
 	}
 }
 
