@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/pipeline/outcome"
@@ -40,14 +41,17 @@ func (s *stage) isUnmanned(now time.Time) bool {
 // whyItCannotBegin is empty for a stage that merely lacks trainers. The step then waits, and a new plan can hold for it.
 func (s *stage) whyItCannotBegin(now time.Time) string {
 	p, own := s.oldest(), s.oldest().crews[s.index]
-	isOverdue := now.Sub(s.openedAt) > s.deadline
+	isOverdue, isAwaited := now.Sub(s.openedAt) > s.deadline, !p.askedAt.IsZero() && now.Sub(p.askedAt) > s.deadline
 	switch {
 	case s.holdsEditionUp() && isOverdue && !p.isComputing() && !s.round.IsTimed():
 		return "its trainers did not finish it, and the organiser's change waited for it"
-	case s.isPiping() || s.holdsHandIns() || !own.Has((*crew.Stint).Waits) || own.Has((*crew.Stint).IsReady):
+	case s.isPiping() || s.holdsHandIns() || own.Has((*crew.Stint).IsReady):
+	case isAwaited && s.plans.Newest().FirstStepIn(s.index) > s.step && !controls.Halts(p.plan):
+		return "no trainer of the stage asked for its microbatches, and a new plan waited for its end: check their scripts"
+	case !own.Has((*crew.Stint).Waits):
 	case !own.Has((*crew.Stint).MayWork) && p.isAhead():
 		return fmt.Sprintf("no trainer of the stage had the state after step %d any more, on which it was to be computed", p.key.Base)
-	case !p.askedAt.IsZero() && now.Sub(p.askedAt) > s.deadline:
+	case isAwaited:
 		return "no trainer of the stage asked for its microbatches, while others waited for its end: check that their scripts compute them"
 	}
 	return ""
