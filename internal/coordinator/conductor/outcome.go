@@ -2,9 +2,11 @@ package conductor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/pipeline/outcome"
@@ -46,7 +48,7 @@ func (s *stage) whyItCannotBegin(now time.Time) string {
 	case s.holdsEditionUp() && isOverdue && !p.isComputing() && !s.round.IsTimed():
 		return "its trainers did not finish it, and the organiser's change waited for it"
 	case s.isPiping() || s.holdsHandIns() || own.Has((*crew.Stint).IsReady):
-	case isAwaited && s.plans.Newest().FirstStepIn(s.index) > s.step && !controls.Halts(p.plan):
+	case s.plans.Newest().FirstStepIn(s.index) > s.step && !controls.Halts(p.plan) && (isAwaited || isOverdue && s.awaitsTrainers()):
 		return "no trainer of the stage asked for its microbatches, and a new plan waited for its end: check their scripts"
 	case !own.Has((*crew.Stint).Waits):
 	case !own.Has((*crew.Stint).MayWork) && p.isAhead():
@@ -55,6 +57,14 @@ func (s *stage) whyItCannotBegin(now time.Time) string {
 		return "no trainer of the stage asked for its microbatches, while others waited for its end: check that their scripts compute them"
 	}
 	return ""
+}
+
+// awaitsTrainers reports whether the newest plan brings the stage a peer that has a trainer.
+func (s *stage) awaitsTrainers() bool {
+	return slices.ContainsFunc(plans.PeersIn(s.plans.Newest(), s.index), func(id uint64) bool {
+		v := s.volunteers[id]
+		return v != nil && v.last.GetHasTrainer() && s.oldest().crews[s.index].Stints[id] == nil
+	})
 }
 
 // cause is that of the stage's own abort.
