@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)

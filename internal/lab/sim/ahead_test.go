@@ -24,6 +24,9 @@ var plantedAheadBugs = []plantedBug{
 		{"../pipeline/crew/crew.go", "*ask.Base == c.key.Base &&", "*ask.Base <= c.key.Base &&"},
 		{"../peer/core/tasks.go", "case c.At.Step < base:", "case c.At.Step+1 < base:"},
 	}},
+}
+
+var plantedBaseBugs = []plantedBug{
 	{"a trainer works on a newer state than the others", []edit{
 		{inStation + "desk.go", "d.State.Step != key.Base ||", "d.State.Step < key.Base ||"},
 		{"../pipeline/crew/crew.go", "*ask.Base == c.key.Base &&", "*ask.Base >= c.key.Base &&"},
@@ -32,4 +35,5 @@ var plantedAheadBugs = []plantedBug{
 
 func TestPlantedAheadBugs(t *testing.T) {
 	plantAll(t, plantedAheadBugs, Training.LookingAhead(), "^TestAheadSeeds$")
+	plantAll(t, plantedBaseBugs, Churn.LookingAhead(), "^TestChurnSeedsLookingAhead$")
 }

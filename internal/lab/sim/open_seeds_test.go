@@ -47,12 +47,19 @@ func TestPipelinesThatOnceStoodStillGoOn(t *testing.T) {
 	for seed, story := range map[uint64]Story{
 		706006308: States.WithTarget().Retake(36), 950002952: States.WithTarget().Retake(33), 960000652: States.Retake(209),
 		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170), 7037: Ring.WithNoise().AsLarge(),
-		3298: Ties.WithNoise().LookingAhead(),
+		3298: Ties.WithNoise().LookingAhead(), 6700020: Hangs.LookingAhead(), 6700175: Hangs.LookingAhead(),
 	} {
 		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
+}
+
+func TestAStageWhoseLastTrainerHangsHoldsNoStepUp(t *testing.T) {
+	t.Parallel()
+	const symptom = "which still go on"
+	testkit.KnownBug(t, "a-stage-of-hung-trainers-holds-a-step-up", symptom)
+	wantNoRetakeToShow(t, symptom, 6700003, Hangs.LookingAhead(), 0)
 }
 
 // Other stories pass if the organiser has to do that.
