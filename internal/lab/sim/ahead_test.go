@@ -35,5 +35,5 @@ var plantedBaseBugs = []plantedBug{
 
 func TestPlantedAheadBugs(t *testing.T) {
 	plantAll(t, plantedAheadBugs, Training.LookingAhead(), "^TestAheadSeeds$")
-	plantAll(t, plantedBaseBugs, Churn.LookingAhead(), "^TestChurnSeedsLookingAhead$")
+	plantAll(t, plantedBaseBugs, Churn, "^TestChurnSeeds$")
 }

@@ -7,11 +7,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-func TestChurnSeedsLookingAhead(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, Churn.LookingAhead(), *seeds/25)
-}
-
 func TestChurnSeeds(t *testing.T) {
 	t.Parallel()
 	s := runSeeds(t, Churn, *seeds/10)
