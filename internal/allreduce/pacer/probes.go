@@ -32,6 +32,7 @@ type probe struct {
 	rest            time.Duration
 	// filledAt is when the link was last given filler, for whichever probe, unless it had collapsed by then.
 	filledAt time.Time
+	hadTurn  bool // see giveTurn
 }
 
 func (p *probe) isOn(now time.Time) bool {

@@ -28,7 +28,7 @@ func (s *stage) setPace(now time.Time) {
 		pace.MirroredSeats, pace.MirrorAll = mirrored, s.mirroredAll
 		pace.Keeper, pace.Estimate = seat.keeper, s.remember(seat.volunteer)
 		if seat.pace = pace; !seat.guest && seat.contributes() {
-			pace.LeastUp, pace.PartsFirst = float32(round.LeastRate(outbound)), s.isOverloaded(now, seat)
+			pace.LeastUp, pace.PartsFirst = max(pace.LeastUp, float32(round.LeastRate(outbound))), s.isOverloaded(now, seat)
 		}
 	}
 	for _, seat := range s.peers {
@@ -47,7 +47,7 @@ func (s *stage) toPace(now time.Time) pacer.Round {
 		Started: s.started(), Timed: s.round.IsTimed(), Deadline: s.deadline, TimeLeft: s.deadline - s.elapsed(now),
 		Retried: s.round.Attempt() > 1, Settled: s.round.IsSettled(), Disputed: s.isInDispute(),
 		WantsOwners: s.wantsGuests, MayRetryLate: s.mayRetryAtDeadline(now),
-		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(),
+		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(), Sounding: s.rehearsing() && s.sounds(),
 	}
 }
 

@@ -13,14 +13,16 @@ const (
 	longestRehearsal = 15 * time.Second
 	// Filler that is still in the sockets needs this long to get out of the first round's way.
 	drainFor = 1500 * time.Millisecond
-	// Filler at full speed keeps the coordinators busy too, so stages take turns once this many peers rehearse.
+	// Filler at full speed keeps the coordinators busy too, so stages take turns, of about this many peers each.
 	rehearsersAtOnce = 128
 	// But however many there are, they take no more turns than this.
 	rehearsalTurns = 8
+	// With fewer peers in a stage, all of a sender's partners can be full at once, which it cannot tell from its own limit.
+	fewestToSound = 10
 )
 
 // A rehearsal runs a stage's real pattern of traffic with filler while the stage is idle. It measures the
-// links as the rounds will use them, and leaves the connections warm.
+// links as the rounds will use them, and leaves the connections warm. A large pipeline's only sounds each link, once.
 type rehearsal struct {
 	rehearsalBeganAt time.Time // zero while there is none
 	steadySince      time.Time // since when a round has looked as long as it does
@@ -34,10 +36,20 @@ type rehearsal struct {
 func (s *stage) rehearsing() bool { return !s.rehearsalBeganAt.IsZero() }
 
 func (s *stage) isRehearsed() bool {
-	return !s.rehearsing() && (s.last != nil || s.started() || s.rehearsedPlan == s.plan.Version)
+	return !s.rehearsing() && (s.last != nil || s.started() || s.rehearsedPlan == s.plan.Version || s.isSounded())
 }
 
-// rehearse begins and ends rehearsals. There is one for each plan until the first step, and later one
+func (c *commons) sounds() bool {
+	return c.isPipelined() && len(c.volunteers) >= fewestToSound*len(c.stages)
+}
+
+// isSounded reports whether the run sounds its links, and all the stage's peers have been measured, here or in another.
+func (s *stage) isSounded() bool {
+	isUnknown := func(seat *seat) bool { return !seat.measured && (seat.hello == nil || seat.isActive()) }
+	return s.sounds() && !slices.ContainsFunc(s.seats, isUnknown)
+}
+
+// rehearse begins and ends rehearsals. There is one for each plan until the first step, but for soundings, and later one
 // whenever the stage has stood idle with a peer that was never measured.
 func (s *stage) rehearse(now time.Time) {
 	if s.started() || s.isPiping() {
@@ -59,7 +71,8 @@ func (s *stage) rehearse(now time.Time) {
 	hasTime := s.last == nil || max(idle, s.lastIdle) > rehearseAfter+steadyFor+drainFor // one that is cut short only delays the round
 	if (unmeasured || !s.isRehearsed()) && idle > rehearseAfter && hasTime {
 		s.share(func(all *shared) {
-			if all.rehearsals < max(rehearsersAtOnce, len(s.volunteers)/rehearsalTurns) {
+			turns := min(max(1, (len(s.volunteers)+rehearsersAtOnce/2)/rehearsersAtOnce), rehearsalTurns)
+			if all.rehearsals*turns < len(s.volunteers) {
 				all.rehearsals, s.rehearsedSeats, s.rehearsalBeganAt = all.rehearsals+len(s.seats), len(s.seats), now
 			}
 		})
@@ -73,6 +86,9 @@ func (s *seat) usesLink() bool { return len(s.flows) > 0 || s.stage.isPipelined(
 // isSteady reports whether the rehearsal has stopped teaching what a plan needs: how long a round takes, and what each
 // peer could carry for others. The rounds find out the rest.
 func (s *stage) isSteady(now time.Time) bool {
+	if s.sounds() {
+		return now.Sub(s.rehearsalBeganAt) > steadyFor && s.pacer.IsSounded
+	}
 	const much = 0.1
 	if math.Abs(s.pacer.Takes.Seconds-s.steadySeconds) > much*s.pacer.Takes.Seconds {
 		s.steadySeconds, s.steadySince = s.pacer.Takes.Seconds, now
