@@ -22,7 +22,7 @@ const (
 func (p *pacing) paces() []*pb.Pace {
 	paces, flows := make([]*pb.Pace, len(p.Peers)), slices.Concat(p.Flows, p.added)
 	for i := range paces {
-		paces[i] = &pb.Pace{Busy: p.Started || p.Rehearsing || len(p.added) > 0, LeastUp: float32(p.pressure(i))}
+		paces[i] = &pb.Pace{Busy: p.Started || p.Rehearsing || len(p.added) > 0}
 	}
 	for i := range p.levels {
 		p.levels[i].Boost, paces[i].Level = mostBoost, &p.levels[i]

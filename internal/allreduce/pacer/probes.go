@@ -32,7 +32,6 @@ type probe struct {
 	rest            time.Duration
 	// filledAt is when the link was last given filler, for whichever probe, unless it had collapsed by then.
 	filledAt time.Time
-	hadTurn  bool // see giveTurn
 }
 
 func (p *probe) isOn(now time.Time) bool {

@@ -16,8 +16,6 @@ const (
 	soundFor = 1500 * time.Millisecond
 	// Many senders leave a downlink's limit far off. What it lost would pass for their own fault.
 	crowdedPart = 0.6
-	// An uplink is strong if it needs this part of all the others' downlinks.
-	strongPart = 0.2
 	// An uplink has a partner for each so many bytes a second, within these numbers. Thinner flows have no frame in most reports.
 	ratePerPartner               = 200e3
 	fewestPartners, mostPartners = 4, 16
@@ -52,41 +50,8 @@ func (p *pacing) isSilent(seat int) bool {
 
 // sound gives all the rates of such a rehearsal. The filler within sites comes first: it tells a shared link from the peers' own.
 func (p *pacing) sound(withinSites []want) {
-	p.giveTurn()
 	p.give(withinSites, p.ofEach(withinSitesPart), 0)
 	p.IsSounded = p.soundUplinks()+p.soundDownlinks() == 0
-}
-
-// giveTurn has the strong uplinks sounded once more, one after another. Together they fill all their partners' downlinks,
-// and then none can tell that from its own limit.
-func (p *pacing) giveTurn() {
-	room, next := 0.0, -1
-	for seat := range p.Peers {
-		room += p.shown(seat, Down)
-	}
-	for seat, peer := range p.Peers {
-		isStrong := p.shown(seat, Up) > strongPart*(room-p.shown(seat, Down))
-		switch {
-		case !peer.Active || !isStrong:
-		case !p.isSilent(seat):
-			return
-		case !peer.Probes[Up].hadTurn && next < 0:
-			next = seat
-		}
-	}
-	if next >= 0 {
-		probe := &p.Peers[next].Probes[Up]
-		probe.hadTurn, probe.hopeAt = true, p.now.Add(Every) // its pace has yet to reach it
-	}
-}
-
-// pressure is the rate that a sender is to try in its turn, whatever it has come to believe.
-func (p *pacing) pressure(seat int) float64 {
-	const more = 1.5
-	if !p.Sounding || !p.Peers[seat].Probes[Up].hadTurn || p.isSilent(seat) {
-		return 0
-	}
-	return more * p.Links.of(seat, Up).Proven
 }
 
 // soundUplinks returns how many flows it has filled.

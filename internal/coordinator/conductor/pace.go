@@ -28,7 +28,7 @@ func (s *stage) setPace(now time.Time) {
 		pace.MirroredSeats, pace.MirrorAll = mirrored, s.mirroredAll
 		pace.Keeper, pace.Estimate = seat.keeper, s.remember(seat.volunteer)
 		if seat.pace = pace; !seat.guest && seat.contributes() {
-			pace.LeastUp, pace.PartsFirst = max(pace.LeastUp, float32(round.LeastRate(outbound))), s.isOverloaded(now, seat)
+			pace.LeastUp, pace.PartsFirst = float32(round.LeastRate(outbound)), s.isOverloaded(now, seat)
 		}
 	}
 	for _, seat := range s.peers {
