@@ -3310,7 +3310,9 @@ type Traffic_Uplink struct {
 	// The line holds the peer back.
 	Full bool `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`
 	// Other traffic takes its share of it.
-	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	// It has been full, at no less than half the budget.
+	WasFull       bool `protobuf:"varint,4,opt,name=was_full,json=wasFull,proto3" json:"was_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3362,6 +3364,13 @@ func (x *Traffic_Uplink) GetFull() bool {
 func (x *Traffic_Uplink) GetShared() bool {
 	if x != nil {
 		return x.Shared
+	}
+	return false
+}
+
+func (x *Traffic_Uplink) GetWasFull() bool {
+	if x != nil {
+		return x.WasFull
 	}
 	return false
 }
@@ -3618,7 +3627,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
 	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\x12\"\n" +
-	"\fresult_error\x18\xae\x03 \x01(\x01R\vresultErrorJ\x06\b\xaf\x03\x10\xb0\x03\"\x8b\x05\n" +
+	"\fresult_error\x18\xae\x03 \x01(\x01R\vresultErrorJ\x06\b\xaf\x03\x10\xb0\x03\"\xa6\x05\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vinterval_us\x18\x01 \x01(\rR\n" +
 	"intervalUs\x12'\n" +
@@ -3641,11 +3650,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"lost_bytes\x18\t \x01(\rR\tlostBytes\x12\x14\n" +
 	"\x05lossy\x18\n" +
 	" \x01(\bR\x05lossyB\t\n" +
-	"\a_lag_ms\x1aL\n" +
+	"\a_lag_ms\x1ag\n" +
 	"\x06Uplink\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x02R\x06budget\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xe8\x02\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x19\n" +
+	"\bwas_full\x18\x04 \x01(\bR\awasFull\"\xe8\x02\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +

@@ -19,23 +19,23 @@ func (p *pacing) fillers() (wants []want) {
 		p.explore()
 	}
 	// By the way of the probe: what a partner has room for. To receive costs it acknowledgements.
-	seats, room, roomiest := p.seatNumbers(), make([][2]float64, len(p.Peers)), [2][]int{}
+	seats, room, roomiest := make([]int, len(p.Peers)), make([][2]float64, len(p.Peers)), [2][]int{}
 	for i := range seats {
-		room[i] = [2]float64{Up: min(p.spare(i, Down), bytesPerAck*p.spare(i, Up)), Down: p.spare(i, Up)}
+		seats[i], room[i] = i, [2]float64{Up: min(p.spare(i, Down), bytesPerAck*p.spare(i, Up)), Down: p.spare(i, Up)}
 	}
 	for way := range roomiest {
 		roomiest[way] = slices.SortedStableFunc(slices.Values(seats), func(a, b int) int { return cmp.Compare(room[b][way], room[a][way]) })
 	}
 	for seat, way := range p.accesses {
 		switch peer, probe := &p.Peers[seat], &p.Peers[seat].Probes[way]; {
-		case peer.Unheard, p.sitsOut(seat), way == Down && peer.Fetching, p.Sounding && p.isSilent(seat):
+		case peer.Unheard, p.sitsOut(seat), way == Down && peer.Fetching:
 		case way == Up && p.Rehearsing && peer.Sited: // the round's own flows may all cross a shared link, which would pass for each peer's own
 			isFar := func(other int) bool { return p.Links.ports[other] != p.Links.ports[seat] }
-			for _, other := range p.partners(seat, way, slices.DeleteFunc(slices.Concat(seats[seat:], seats[:seat]), isFar), partnersEach) {
+			for _, other := range p.partners(seat, way, slices.DeleteFunc(slices.Concat(seats[seat:], seats[:seat]), isFar)) {
 				wants = append(wants, p.filler(seat, other, 1, boundless))
 			}
-		case probe.isOn(p.now) && !p.Sounding:
-			for _, other := range p.partners(seat, way, roomiest[way], partnersEach) {
+		case probe.isOn(p.now):
+			for _, other := range p.partners(seat, way, roomiest[way]) {
 				sender := [2]int{Up: seat, Down: other}
 				wants = append(wants, p.filler(sender[way], sender[1-way], room[other][way], 2*probe.rate))
 			}
@@ -47,7 +47,7 @@ func (p *pacing) fillers() (wants []want) {
 func (p *pacing) sitsOut(seat int) bool { return p.Rehearsing && p.Peers[seat].Sparing }
 
 // partners are the first of some peers that can be the other end of a link's filler.
-func (p *pacing) partners(seat int, way Way, among []int, most int) (partners []int) {
+func (p *pacing) partners(seat int, way Way, among []int) (partners []int) {
 	for _, i := range among {
 		other := &p.Peers[i]
 		takes := other.Works
@@ -57,7 +57,7 @@ func (p *pacing) partners(seat int, way Way, among []int, most int) (partners []
 		if canDial := other.Reachable || p.Peers[seat].Reachable; takes && canDial && !p.sitsOut(i) && p.mayOpen(seat, i) {
 			partners = append(partners, i)
 		}
-		if len(partners) == most {
+		if len(partners) == partnersEach {
 			break
 		}
 	}

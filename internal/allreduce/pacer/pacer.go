@@ -24,9 +24,8 @@ const boundless = 1e15
 type Pacer struct {
 	// Flows are the layout's, by sender.
 	Flows []*Flow
-	// Takes is as of the last pace, and so is IsSounded: a pipeline's rehearsal has nothing more to learn.
-	Takes     Times
-	IsSounded bool
+	// Takes is as of the last pace.
+	Takes Times
 
 	openedAt    time.Time
 	seats       []seat

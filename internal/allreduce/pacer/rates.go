@@ -26,8 +26,6 @@ const (
 	eagerPart = 0.85
 	// Copies and probes get this part even of a full link. The parts of the dead are few, and cannot be sent again.
 	sliver = 0.02
-	// In a rehearsal, filler within sites gets this part first. The rest is filler too, and would leave it nothing.
-	withinSitesPart = 0.2
 )
 
 // A want is what one flow would carry besides its own bytes.
@@ -54,16 +52,11 @@ func (p *pacing) ofEach(part float64) []float64 {
 
 func (p *pacing) setRates() {
 	for _, f := range p.Flows {
-		f.Rate, f.named, f.filler, f.flush, f.standsInFor = 0, false, false, false, nil
-		f.filler = p.Rehearsing && !p.Sounding && !p.sitsOut(f.From) && !p.sitsOut(f.To)
+		f.Rate, f.named, f.filler, f.flush, f.standsInFor = 0, false, p.Rehearsing && !p.sitsOut(f.From) && !p.sitsOut(f.To), false, nil
 	}
 	fillers, seeders := p.fillers(), p.seeders()
 	p.Division = bandwidth.Division{Capacities: p.allowances(), Used: p.ofEach(0)}
 	p.flushClogged()
-	if p.Sounding {
-		p.sound(fillers)
-		return
-	}
 	extras, hurried := slices.Concat(p.standIns(seeders), p.copies()), p.isHurried()
 	eager := p.eagerParts(hurried)
 	p.giveAuditions(fillers)
@@ -73,7 +66,7 @@ func (p *pacing) setRates() {
 		p.hasten(eager)
 	} else {
 		if p.Rehearsing {
-			p.give(fillers, p.ofEach(withinSitesPart), 0)
+			p.give(fillers, p.ofEach(0.2), 0) // the rest is filler too, and would leave nothing
 		}
 		needs, urgent, results := p.classes(hurried)
 		p.give(p.lastParts(), p.ofEach(eagerPart), 0)

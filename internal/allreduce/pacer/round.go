@@ -26,8 +26,8 @@ type Round struct {
 	Retried, Settled, Disputed bool
 	// More owners would gain time; a late trainer may yet cause a retry that has no time to measure anything.
 	WantsOwners, MayRetryLate bool
-	// A large stage's paces are levels. A rehearsal's flows all carry filler, unless it is a sounding.
-	Large, Pipelined, Rehearsing, Sounding bool
+	// A large stage's paces are levels. A rehearsal's flows all carry filler.
+	Large, Pipelined, Rehearsing bool
 }
 
 // A Peer is a seat or a guest.

@@ -30,6 +30,9 @@ func (e *Estimator) Down(id uint64) bandwidth.Link {
 	return within(link, p.hello.GetDownLimit())
 }
 
+// HasBalked reports whether a peer says that its uplink has been full, and has not been much faster since.
+func (e *Estimator) HasBalked(id uint64) bool { return e.peer(id).traffic.GetUplink().GetWasFull() }
+
 // LearntAt is when any of a peer's links last carried much more than it had, or a new limit was found on one of its paths.
 func (e *Estimator) LearntAt(id uint64) time.Time {
 	p := e.peer(id)

@@ -183,7 +183,7 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	s.Uplink.Observe(now, sample)
 	s.heedSpurt(sample, held)
 	s.set(now)
-	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), Shared: s.Uplink.IsShared()}
+	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), WasFull: s.Uplink.wasFull(), Shared: s.Uplink.IsShared()}
 }
 
 // noteClogs keeps filler from piling up in the sockets, where it would be in the way for seconds. It still counts as offered.

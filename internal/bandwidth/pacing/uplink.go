@@ -106,6 +106,9 @@ func (u *Uplink) IsFull(now time.Time) bool {
 	return len(u.window) > 1 && u.window[len(u.window)-1].Spent > keepingUp && u.step < testTrim && now.Sub(u.fullAt) < lately
 }
 
+// wasFull reports whether it has been beyond doubt, and the rate has not outgrown that.
+func (u *Uplink) wasFull() bool { return u.rate < 2*u.limit }
+
 // LogValue shows rates in Mbit/s, and delays in ms.
 func (u *Uplink) LogValue() slog.Value {
 	var last Sample

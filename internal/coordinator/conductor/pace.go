@@ -47,7 +47,7 @@ func (s *stage) toPace(now time.Time) pacer.Round {
 		Started: s.started(), Timed: s.round.IsTimed(), Deadline: s.deadline, TimeLeft: s.deadline - s.elapsed(now),
 		Retried: s.round.Attempt() > 1, Settled: s.round.IsSettled(), Disputed: s.isInDispute(),
 		WantsOwners: s.wantsGuests, MayRetryLate: s.mayRetryAtDeadline(now),
-		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(), Sounding: s.rehearsing() && s.sounds(),
+		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(),
 	}
 }
 

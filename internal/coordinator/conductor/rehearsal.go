@@ -17,12 +17,12 @@ const (
 	rehearsersAtOnce = 128
 	// But however many there are, they take no more turns than this.
 	rehearsalTurns = 8
-	// With fewer peers in a stage, all of a sender's partners can be full at once, which it cannot tell from its own limit.
-	fewestToSound = 10
+	// So many peers in a stage can fill the fastest link among them. With fewer, it takes other partners to show that.
+	enoughPartners = 10
 )
 
 // A rehearsal runs a stage's real pattern of traffic with filler while the stage is idle. It measures the
-// links as the rounds will use them, and leaves the connections warm. A large pipeline's only sounds each link, once.
+// links as the rounds will use them, and leaves the connections warm.
 type rehearsal struct {
 	rehearsalBeganAt time.Time // zero while there is none
 	steadySince      time.Time // since when a round has looked as long as it does
@@ -36,20 +36,20 @@ type rehearsal struct {
 func (s *stage) rehearsing() bool { return !s.rehearsalBeganAt.IsZero() }
 
 func (s *stage) isRehearsed() bool {
-	return !s.rehearsing() && (s.last != nil || s.started() || s.rehearsedPlan == s.plan.Version || s.isSounded())
+	return !s.rehearsing() && (s.last != nil || s.started() || s.rehearsedPlan == s.plan.Version || (s.rehearsesOnce() && s.isMeasured()))
 }
 
-func (c *commons) sounds() bool {
-	return c.isPipelined() && len(c.volunteers) >= fewestToSound*len(c.stages)
+// rehearsesOnce is true of a pipeline with large stages. What it needs to know of a link holds under any plan.
+func (c *commons) rehearsesOnce() bool {
+	return c.isPipelined() && len(c.volunteers) >= enoughPartners*len(c.stages)
 }
 
-// isSounded reports whether the run sounds its links, and all the stage's peers have been measured, here or in another.
-func (s *stage) isSounded() bool {
-	isUnknown := func(seat *seat) bool { return !seat.measured && (seat.hello == nil || seat.isActive()) }
-	return s.sounds() && !slices.ContainsFunc(s.seats, isUnknown)
+// isMeasured reports whether all the stage's peers have been, here or in another.
+func (s *stage) isMeasured() bool {
+	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return !seat.measured && (seat.hello == nil || seat.isActive()) })
 }
 
-// rehearse begins and ends rehearsals. There is one for each plan until the first step, but for soundings, and later one
+// rehearse begins and ends rehearsals. There is one for each plan until the first step, unless one is enough, and later one
 // whenever the stage has stood idle with a peer that was never measured.
 func (s *stage) rehearse(now time.Time) {
 	if s.started() || s.isPiping() {
@@ -86,9 +86,6 @@ func (s *seat) usesLink() bool { return len(s.flows) > 0 || s.stage.isPipelined(
 // isSteady reports whether the rehearsal has stopped teaching what a plan needs: how long a round takes, and what each
 // peer could carry for others. The rounds find out the rest.
 func (s *stage) isSteady(now time.Time) bool {
-	if s.sounds() {
-		return now.Sub(s.rehearsalBeganAt) > steadyFor && s.pacer.IsSounded
-	}
 	const much = 0.1
 	if math.Abs(s.pacer.Takes.Seconds-s.steadySeconds) > much*s.pacer.Takes.Seconds {
 		s.steadySeconds, s.steadySince = s.pacer.Takes.Seconds, now

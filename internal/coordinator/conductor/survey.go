@@ -19,7 +19,7 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 	}
 	run := survey.Run{
 		Plans: c.plans, Controls: c.controls, Stages: each(c.stages, (*stage).surveyed), LedSince: c.bornAt, Begun: c.hasBegun(),
-		Pipelined: c.isPipelined(), Sounds: c.sounds(),
+		Pipelined: c.isPipelined(), RehearsesOnce: c.rehearsesOnce(),
 	}
 	answers := each(slices.Sorted(maps.Keys(c.volunteers)), func(id uint64) survey.Answer { return c.volunteers[id].answer(now) })
 	begun := c.surveyor.Begin(now, run, answers)

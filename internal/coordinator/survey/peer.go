@@ -37,12 +37,8 @@ func (p Peer) isIdle() bool { return p.Report.GetWork().GetIdle() }
 
 // placed is the peer in the planner's terms.
 func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placement.Peer {
-	slower := links.Up(p.ID)
-	if down := links.Down(p.ID); down.Limited && down.Likely < slower.Likely {
-		slower = down
-	}
 	return placement.Peer{
-		ID: p.ID, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !slower.Limited, Hazard: p.Hazard,
+		ID: p.ID, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !p.hasMetLimit(links), Hazard: p.Hazard,
 		Reachable: p.Reachable, Aggregates: p.Aggregates, OffWork: p.OffWork, Silent: p.Silent,
 		Computer:    p.Computer,
 		MemoryBytes: float64(p.Hello.GetStageMemoryBytes()),
@@ -52,6 +48,14 @@ func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placemen
 		Behind:      p.Pursued != nil || (run.Pipelined && p.isBoundElsewhere(run.Plans)),
 		JustMoved:   p.wouldFetchTwice() || checkpoint.HasJustMoved(p.Report.GetStanding()),
 	}
+}
+
+// hasMetLimit reports whether the slower way of the peer's link cannot be far faster than it has shown. The estimator takes a sender's word
+// only while its figures are steady. But one slow line that may not rest spoils a whole plan, and one that rests in error is probed again.
+func (p Peer) hasMetLimit(links *estimator.Estimator) bool {
+	const near = 1.5
+	up, down := links.Up(p.ID), links.Down(p.ID)
+	return up.Limited || (down.Limited && down.Likely < near*up.Likely) || (p.Measured && links.HasBalked(p.ID))
 }
 
 // isBoundElsewhere reports whether a coming plan moves the peer. In a pipeline it has then yet to begin its fetch.

@@ -26,3 +26,13 @@ func TestASiteThatSplitsLeavesItsNameWithMostOfItsPeers(t *testing.T) {
 		t.Errorf("the sites are %v", got)
 	}
 }
+
+func TestAMeasuredPeerThatSaysItsUplinkWasFullMayRest(t *testing.T) {
+	for _, wasFull := range []bool{false, true} {
+		links := estimator.New(time.Time{})
+		links.Hear(time.Time{}, 1, &pb.Traffic{IntervalUs: 250_000, Uplink: &pb.Traffic_Uplink{WasFull: wasFull}})
+		if placed := (Peer{ID: 1, Measured: true}).placed(figures{}, links, Run{}); placed.Unfilled == wasFull {
+			t.Errorf("it was full: %t, and the planner is shown %+v", wasFull, placed)
+		}
+	}
+}

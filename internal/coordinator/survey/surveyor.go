@@ -19,7 +19,7 @@ const (
 	// A plan sends every peer a new schedule, and the more peers there are, the more often one comes or goes.
 	// So surveys are spaced by this much for each.
 	gapPerPeer = time.Millisecond
-	// Before the first step, a rehearsal may lead to a better plan, which is rehearsed in turn. A run that sounds its links begins with the first.
+	// Before the first step, a rehearsal may lead to a better plan, which is rehearsed in turn.
 	mostTrials = 2
 	// Every plan is stored, and sent to all. So a key that keeps leaving and coming back is placed at once only so many times.
 	placingsAtFirst, placingEvery = 8, 5 * time.Second
@@ -51,7 +51,8 @@ type Run struct {
 	LedSince  time.Time
 	Begun     bool // somebody has handed in
 	Pipelined bool
-	Sounds    bool // its rehearsals measure each link once, whatever the plan
+	// RehearsesOnce says that it begins with the first plan that is made from measurements.
+	RehearsesOnce bool
 }
 
 // A Stage is one of them at its open step.
@@ -111,7 +112,7 @@ func (s *Surveyor) Begin(now time.Time, run Run, answers []Answer) *Survey {
 			return nil
 		}
 	case !s.settled && !slices.ContainsFunc(run.Stages, func(stage Stage) bool { return stage.Rehearsing }):
-		if run.Sounds && s.trials > 0 {
+		if run.RehearsesOnce && s.trials > 0 {
 			s.settled = true
 			return nil
 		}
