@@ -24,8 +24,8 @@ func exhaustive(m *model) search.Cost {
 			loadsOf[set] = append(loadsOf[set], objective.Stage(position, peersOf[set]))
 		}
 	}
-	boundaryOf := map[[2]uint]float64{}
-	loads, boundaries := make([]load, last+1), make([]float64, last)
+	boundaryOf := map[[2]uint]search.Boundary{}
+	loads, boundaries := make([]load, last+1), make([]search.Boundary, last)
 	best := search.Cost{Flaws: math.MaxInt}
 	var fill func(position int, before, left uint)
 	fill = func(position int, before, left uint) {

@@ -148,7 +148,7 @@ func (m *model) evenStepS() float64 {
 	pooled := *m
 	pooled.work.Microbatches *= m.work.Stages
 	l := rough{&pooled}.Stage(m.work.Stages/2, m.everyone())
-	return m.step(slices.Repeat([]load{l}, m.work.Stages), make([]float64, m.work.Stages)).seconds
+	return m.step(slices.Repeat([]load{l}, m.work.Stages), make([]search.Boundary, m.work.Stages)).seconds
 }
 
 // idlingToll is the share of a step that the idling must gain.

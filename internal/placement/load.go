@@ -4,9 +4,6 @@ const (
 	// linkOverhead is what pacing and acknowledgements add to the microbatches of a peer that its link holds back.
 	linkOverhead = 0.11
 
-	// leadCost is the seconds of its work that a peer leaves to the others for each second of its lead.
-	leadCost = 1.5
-
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
 	brokenFlaw = 1 << 10
@@ -27,7 +24,7 @@ type load struct {
 	busyS         float64 // for all of a step's microbatches
 	computeS      float64 // for one microbatch, on average
 	serviceS      float64 // the same, with its peers' own links
-	accessS       float64 // its slowest peer's, which no matching can beat
+	accessS       float64 // its slowest peer's, which no neighbour can beat
 	linkShare     float64 // of its microbatches, on peers whose link is slower than their compute
 	natShare      float64 // of its microbatches, on peers behind NAT
 	reachableRate float64 // bytes a second, of its reachable peers together
@@ -43,12 +40,10 @@ func (m *model) tally(position int, peers []int) load {
 	l := load{post: m.work.postAt(position)}
 	var sites siteCount
 	var owners, ownersOffWork int
-	microbatches := float64(m.work.Microbatches)
 	for _, i := range peers {
 		p := &m.peers[i]
 		rate := p.rate[l.post]
 		l.rate, l.bestRate = l.rate+rate, max(l.bestRate, rate)
-		microbatches += leadCost * p.leadS * rate
 		l.computeS += rate / p.Compute
 		l.serviceS += rate * p.accessS
 		if rate < p.rate[alone] {
@@ -73,7 +68,7 @@ func (m *model) tally(position int, peers []int) load {
 		l.serviceS = l.serviceS/l.rate + l.computeS
 		l.natShare /= l.rate
 		l.linkShare /= l.rate
-		l.busyS = microbatches / l.rate * (1 + linkOverhead*l.linkShare)
+		l.busyS = float64(m.work.Microbatches) / l.rate * (1 + linkOverhead*l.linkShare)
 	}
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax

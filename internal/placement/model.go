@@ -32,7 +32,6 @@ type peer struct {
 	serves, owns bool
 	partBytes    float64        // of its gradient, as it is coded
 	pathsRate    float64        // what the paths to its neighbours carry together
-	leadS        float64        // it hands in this long before its stage
 	portShare    Port           // its even share of its port, if it has one
 	rate         [posts]float64 // microbatches a second
 	accessS      float64        // on its own link, for one activation up and one down

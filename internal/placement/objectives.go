@@ -37,17 +37,13 @@ func (m *model) heard(groups [][]int) [][]int {
 
 func (m *model) isSilent(i int) bool { return m.peers[i].Silent }
 
-func (e exact) Boundary(before, after []int) float64 {
-	_, slowestS := e.match(before, after)
-	return e.crossingS(before, after, slowestS)
-}
+func (e exact) Boundary(before, after []int) search.Boundary { return e.boundary(before, after) }
 
-func (e exact) Total(stages []load, boundaries []float64) search.Cost {
+func (e exact) Total(stages []load, boundaries []search.Boundary) search.Cost {
 	return e.step(stages, boundaries).cost()
 }
 
-// rough is the objective for large stages. It forms no groups and matches nobody, so a try takes time in
-// proportion to a stage's size instead of its square.
+// rough is the objective for large stages. It forms no groups and lines nobody up, so a try takes little time.
 type rough struct{ *model }
 
 func (r rough) Stage(position int, peers []int) load {
@@ -55,8 +51,8 @@ func (r rough) Stage(position int, peers []int) load {
 }
 
 // Boundary leaves the links to the stages' accessS.
-func (rough) Boundary(_, _ []int) float64 { return 0 }
+func (rough) Boundary(_, _ []int) search.Boundary { return search.Boundary{} }
 
-func (r rough) Total(stages []load, boundaries []float64) search.Cost {
+func (r rough) Total(stages []load, boundaries []search.Boundary) search.Cost {
 	return r.step(stages, boundaries).cost()
 }

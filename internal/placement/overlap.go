@@ -1,5 +1,7 @@
 package placement
 
+import "math"
+
 // With overlap, a step's microbatches run while the step before is averaged. Two steps are open, so each has the time of two
 // for its microbatches and its round. And every link carries one step's activations, parts and results in the time of one.
 
@@ -8,23 +10,25 @@ const (
 	ackShare = 0.018
 	// crowding is how far a step is from the best order of its two halves, as a share of it.
 	crowding = 0.25
-	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone.
-	roundsShare = 0.5
-	// fullest is how busy the busiest stage can be kept. Flows that meet lose packets, and queues run empty.
-	fullest = 0.88
+	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone. It goes first, as the older step's.
+	roundsShare = 0.85
+	// fullest is how busy the busiest stage can be kept, as queues run empty.
+	fullest = 0.98
+	// The slowest stage's bound sets the step. But queues bridge only a few seconds, so others that are nearly as slow add a little.
+	// This is the power of the norm that sums them up.
+	sharpness = 24
 	// queueing is how much longer it takes to drain beside the next step's microbatches.
 	queueing = 1.6
 )
 
 // overlappedS is the step, given how long it would be if its halves took turns.
-func overlappedS(stages []load, inTurnS float64) float64 {
-	var carryS, busiestS, setbackS, roundS float64
+func overlappedS(stages []load, timings []timing, inTurnS float64) float64 {
+	var busiestS, roundS, powers float64
 	for i := range stages {
-		l := &stages[i]
-		carryS, busiestS, setbackS, roundS = max(carryS, l.carryS), max(busiestS, l.busyS), max(setbackS, l.carryS-l.busyS), max(roundS, l.roundS)
+		busiestS, roundS = max(busiestS, timings[i].busyS), max(roundS, stages[i].roundS)
+		powers += math.Pow(max(stages[i].carryS, timings[i].busyS), sharpness)
 	}
-	// Queues bridge only a few seconds, so the stage that its round sets back most holds up the busiest too.
-	carryS = max((carryS+busiestS+setbackS)/2/fullest, roundS/roundsShare)
+	carryS := max(math.Pow(powers, 1.0/sharpness)/fullest, roundS/roundsShare)
 	halfS := (carryS + queueing*(inTurnS-busiestS-roundS) + roundS/roundsShare) / 2
 	return min(inTurnS, later(carryS, halfS, crowding*halfS))
 }

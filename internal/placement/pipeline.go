@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"slices"
-
-	"github.com/commonweal/swarmweave/internal/placement/matching"
-)
+import "slices"
 
 // A post is where a stage stands. Each neighbour costs its peers one parcel up and one down for every microbatch,
 // so the ends of the pipeline are the place for fast computers on slow links.
@@ -68,39 +64,6 @@ func (m *model) linkS(a, b int) float64 {
 		return m.directS(a, b)
 	}
 	return min(m.directS(a, p.relay)+m.directS(p.relay, b), m.directS(a, q.relay)+m.directS(q.relay, b))
-}
-
-// match pairs the serving peers of two neighbouring stages. The pairs hold indexes into m.peers.
-func (m *model) match(before, after []int) (pairs []matching.Pair, slowestS float64) {
-	if m.work.Microbatches == 0 {
-		return nil, 0
-	}
-	before, after = m.working(before), m.working(after)
-	pairs, slowestS = matching.Bottleneck(len(before), len(after), func(l, r int) float64 { return m.linkS(before[l], after[r]) })
-	for i, pair := range pairs {
-		pairs[i] = matching.Pair{Left: before[pair.Left], Right: after[pair.Right]}
-	}
-	return pairs, slowestS
-}
-
-// crossingS is how long an activation and its gradient take between two stages, given the slowest matched pair.
-// Peers have other neighbours than their matches, so it is no less than between two that microbatches meet by chance.
-func (m *model) crossingS(before, after []int, matchedS float64) float64 {
-	const mostPartners = 8
-	var sumS, weights float64
-	for turn, a := range before {
-		for k := range min(mostPartners, len(after)) {
-			b := after[(turn+k*max(1, len(after)/mostPartners))%len(after)]
-			if p, q := &m.peers[a], &m.peers[b]; p.Reachable || q.Reachable {
-				weight := p.rate[between] * q.rate[between]
-				sumS, weights = sumS+weight*m.directS(a, b), weights+weight
-			}
-		}
-	}
-	if weights == 0 {
-		return matchedS
-	}
-	return max(matchedS, sumS/weights)
 }
 
 func (m *model) working(peers []int) []int {

@@ -88,7 +88,7 @@ func (m *model) roughEffort(share float64) search.Effort {
 	return search.Effort{Tries: int(share * float64(tries)), Downhill: m.work.Microbatches == 0}
 }
 
-// exactEffort allows for the matchings, which grow with the square of the stages' size.
+// exactEffort allows for the groups, which take time with the square of the stages' size.
 func (m *model) exactEffort(share float64) search.Effort {
 	size := m.stageSize()
 	tries := min(300*len(m.peers), 1_000_000/(size*size+200))

@@ -107,7 +107,7 @@ func TestAPipelineByHand(t *testing.T) {
 	if !near(got.BusyS, 25, 1e-9) || got.FillS < 1 || got.FillS > 2.5 || !near(got.Stages[0].AveragingS, 4, 1e-3) {
 		t.Errorf("got %+v", got)
 	}
-	if !near(got.Stages[0].BusyS, 12.5, 1e-9) || len(got.Stages[0].Neighbours) != 2 || !strings.Contains(got.Bottleneck, "stage 1") {
+	if !near(got.Stages[0].BusyS, 12.5, 1e-9) || !slices.Equal(got.Stages[0].Neighbours, [][2]uint64{{0, 2}, {0, 3}, {1, 3}}) || !strings.Contains(got.Bottleneck, "stage 1") {
 		t.Errorf("got %+v", got)
 	}
 }

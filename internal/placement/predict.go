@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
 // A Prediction is how one undisturbed step would go under a plan.
@@ -19,8 +21,8 @@ type Prediction struct {
 	CostS      float64     `json:"cost_s"`
 	Bottleneck string      `json:"bottleneck"`
 	Stages     []StageLoad `json:"stages"`
-	// LeadsS has, by ID, how long before its stage a peer on a slow uplink hands in.
-	LeadsS map[uint64]float64 `json:"-"`
+	// Ranks has, by ID, the place in its stage's line of each peer that does not rest. Those of like rank are near each other.
+	Ranks map[uint64]int `json:"-"`
 	// Spares has the IDs of those that keep their stage's state, but get no microbatches.
 	Spares map[uint64]bool `json:"-"`
 	// Burdens is by ID, of those that do not rest.
@@ -41,8 +43,7 @@ type StageLoad struct {
 	HandsInS     float64 `json:"hands_in_s"`     // when its microbatches are over
 	AveragingS   float64 `json:"averaging_s"`    // for the vector's bytes alone
 	SlowestLinkS float64 `json:"slowest_link_s"` // to the next stage: an activation there and its gradient back
-	// Neighbours pairs each serving peer with at least one of the next stage, so that the slowest pair is as fast
-	// as possible. It is empty for work that only averages.
+	// Neighbours pairs each serving peer with those of the next stage to which it passes microbatches.
 	Neighbours [][2]uint64 `json:"-"`
 }
 
@@ -58,37 +59,35 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	m = m.as(plan)
 	groups := m.groupsOf(plan)
 	layout := layoutOf(groups)
-	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}, Spares: map[uint64]bool{}, Burdens: map[uint64]Burden{}}
+	p := Prediction{Stages: make([]StageLoad, len(layout)), Ranks: map[uint64]int{}, Spares: map[uint64]bool{}, Burdens: map[uint64]Burden{}}
 	awake := m
 	m = m.withSpares(groups)
-	neighbours, matchedS, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout)), make([]float64, len(layout))
+	boundaries := make([]search.Boundary, len(layout))
 	for s := range len(layout) - 1 {
-		neighbours[s], matchedS[s] = m.neighbours(layout[s], layout[s+1])
-		linksS[s] = m.crossingS(layout[s], layout[s+1], matchedS[s])
+		boundaries[s] = m.boundary(layout[s], layout[s+1])
 	}
-	m = m.withLeads(groups, linksS)
 	for i, peer := range m.peers {
 		if awake.peers[i].serves && !peer.serves {
 			p.Spares[peer.ID] = true
 		}
-		if peer.leadS > 0 {
-			p.LeadsS[peer.ID] = peer.leadS
-		}
+		p.Ranks[peer.ID] = peer.locality
 	}
 	loads := m.loads(groups)
 	for s, peers := range layout {
 		p.Stages[s], p.RoundS = awake.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
-		p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = neighbours[s], matchedS[s]
+		if s+1 < len(layout) {
+			p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = m.neighbours(peers, layout[s+1])
+		}
 		m.burden(p.Burdens, peers, &loads[s])
 		p.Flaws = append(p.Flaws, awake.flaws(s, p.Stages[s])...)
 	}
-	step := m.step(loads, linksS)
+	step := m.step(loads, boundaries)
 	for s, t := range step.stages {
 		p.BusyS, p.Stages[s].HandsInS = max(p.BusyS, t.busyS), t.doneS
 	}
 	p.StepS, p.CostS = step.seconds, step.cost().Seconds
 	p.FillS, p.AveragingS = step.stages[0].doneS-p.BusyS, step.inTurnS-step.stages[0].doneS
-	p.Bottleneck = m.bottleneck(&p, groups, loads)
+	p.Bottleneck = m.bottleneck(&p, groups, loads, boundaries)
 	return p, nil
 }
 
@@ -131,9 +130,8 @@ func (m *model) burden(burdens map[uint64]Burden, peers []int, l *load) {
 }
 
 func (m *model) neighbours(before, after []int) (neighbours [][2]uint64, slowestS float64) {
-	pairs, slowestS := m.match(before, after)
-	for _, pair := range pairs {
-		neighbours = append(neighbours, [2]uint64{m.peers[pair.Left].ID, m.peers[pair.Right].ID})
+	for _, p := range m.abreast(before, after) {
+		neighbours, slowestS = append(neighbours, [2]uint64{m.peers[p.before].ID, m.peers[p.after].ID}), max(slowestS, m.linkS(p.before, p.after))
 	}
 	return neighbours, slowestS
 }
@@ -155,7 +153,7 @@ func (m *model) flaws(s int, stage StageLoad) []string {
 }
 
 // bottleneck names what sets the largest part of the step.
-func (m *model) bottleneck(p *Prediction, groups []grouping, loads []load) string {
+func (m *model) bottleneck(p *Prediction, groups []grouping, loads []load, boundaries []search.Boundary) string {
 	highest := func(figure func(StageLoad) float64) int {
 		top := slices.MaxFunc(p.Stages, func(a, b StageLoad) int { return cmp.Compare(figure(a), figure(b)) })
 		return slices.IndexFunc(p.Stages, func(l StageLoad) bool { return figure(l) == figure(top) })
@@ -169,6 +167,9 @@ func (m *model) bottleneck(p *Prediction, groups []grouping, loads []load) strin
 		return fmt.Sprintf("averaging in stage %d, set by %s", s, m.averagingLimit(groups[s], &loads[s].round))
 	case p.BusyS:
 		s = highest(func(l StageLoad) float64 { return l.BusyS })
+		if slices.ContainsFunc(boundaries, func(b search.Boundary) bool { return b.BusyS == p.BusyS }) {
+			return "a thin path between two stages"
+		}
 		if p.Stages[s].BusyS < p.BusyS {
 			return "relaying activations between peers behind NAT"
 		}

@@ -128,7 +128,7 @@ func (m *model) admit(layout search.Layout, home []int) search.Layout {
 	for s := range layout {
 		layout[s] = slices.Clone(layout[s])
 	}
-	loads, boundaries := make([]load, len(layout)), make([]float64, len(layout)-1)
+	loads, boundaries := make([]load, len(layout)), make([]search.Boundary, len(layout)-1)
 	for s, peers := range layout {
 		loads[s] = objective.Stage(s, peers)
 	}

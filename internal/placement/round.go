@@ -83,9 +83,6 @@ func (m *model) newPool() *forecast.Pool {
 	r.Peers = slices.Clone(r.Peers)
 	for i := range m.peers {
 		r.Peers[i].Sends, owns[i] = m.peers[i].serves, m.peers[i].owns
-		if p := &m.peers[i]; p.leadS > 0 {
-			r.Peers[i].PartBytes = max(1, m.work.VectorBytes-p.leadS*p.Up/wireOverhead) // what is left of it
-		}
 	}
 	return r.Pool(owns, m.work.Stages)
 }

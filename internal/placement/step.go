@@ -39,26 +39,23 @@ type step struct {
 
 // A timing is one stage's part in a step.
 type timing struct {
-	busyS float64 // its own work, or its relays'
+	busyS float64 // its own work, or that of its relays or paths
 	backS float64 // for a gradient to come from the next stage, and be worked on here
 	doneS float64 // when its microbatches are over
 }
 
-func (m *model) step(stages []load, slowestLinksS []float64) step {
+func (m *model) step(stages []load, boundaries []search.Boundary) step {
 	s := step{stages: make([]timing, len(stages))}
 	s.unevenness, s.thinness = imbalance(stages)
 	if m.work.Microbatches > 0 {
 		s.thinness = 0 // every stage has all the microbatches
-		m.pipe(s.stages, stages, slowestLinksS)
+		m.pipe(s.stages, stages, boundaries)
 	}
 	for i := range stages {
 		s.flaws, s.seconds = s.flaws+stages[i].flaws, max(s.seconds, s.stages[i].doneS+stages[i].roundS)
 	}
 	if s.riskS, s.inTurnS = m.riskS(&s, stages), s.seconds; m.work.Overlap && m.work.Microbatches > 0 {
-		s.seconds = overlappedS(stages, s.inTurnS)
-		for _, t := range s.stages {
-			s.seconds = max(s.seconds, t.busyS) // of relays
-		}
+		s.seconds = overlappedS(stages, s.stages, s.inTurnS)
 	}
 	s.seconds += m.upkeepS(stages, s.seconds)
 	s.riskS += outagesS(stages)
@@ -97,18 +94,18 @@ func (m *model) upkeepS(stages []load, stepS float64) (most float64) {
 
 // pipe follows the microbatches out and back. A stage begins when the first has reached it, and ends when it has done
 // its own work and has had the last gradient. The last stage has to wait for the last activation instead.
-func (m *model) pipe(timings []timing, stages []load, slowestLinksS []float64) {
+func (m *model) pipe(timings []timing, stages []load, boundaries []search.Boundary) {
 	busiestS := math.SmallestNonzeroFloat64
 	for i := range stages {
 		if timings[i].busyS = stages[i].busyS; i > 0 {
-			timings[i].busyS = max(stages[i].busyS, m.relayS(&stages[i-1], &stages[i]))
+			timings[i].busyS = max(stages[i].busyS, m.relayS(&stages[i-1], &stages[i]), boundaries[i-1].BusyS)
 		}
 		busiestS = max(busiestS, timings[i].busyS)
 	}
 	last, spreadS, reachedS, feedingS := len(stages)-1, spread*busiestS, conductingS+settlingS, 0.0
 	for i := range last {
 		l, t := &stages[i], &timings[i]
-		wayS := max(slowestLinksS[i], l.accessS, stages[i+1].accessS) / 2
+		wayS := max(boundaries[i].TakesS, l.accessS, stages[i+1].accessS) / 2
 		t.doneS = reachedS + t.busyS + lastServices*l.serviceS
 		t.backS = lastWay * t.busyS / busiestS * ((1-forwardShare)*l.computeS + wayS)
 		reachedS += firstWay * (forwardShare*l.computeS + wayS)

@@ -201,7 +201,7 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	return m.work.StateBytes * (part/(fetchShare*p.Down) + 1/max(l.reachableRate, p.Down))
 }
 
-func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
+func (t tolled) Total(stages []tolledLoad, boundaries []search.Boundary) search.Cost {
 	loads, toll, squaresS := make([]load, len(stages)), 0.0, 0.0
 	for s, l := range stages {
 		loads[s] = l.load

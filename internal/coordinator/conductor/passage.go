@@ -146,7 +146,7 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 			}
 			work := v.last.GetWork()
 			peers[stage] = append(peers[stage], crew.Peer{
-				Worker: worker, Form: &v.form, Work: work, IsReachable: v.address() != "", Site: v.site, Link: c.linkOf(v),
+				Worker: worker, Form: &v.form, Work: work, IsReachable: v.address() != "", Rank: c.ranks[id], Link: c.linkOf(v),
 				IsOff: v.restsUnder(p.plan) || v.onlyAggregates() || work.GetIdle() || work.GetLeaving(), Hindrance: c.stages[stage].whyUnfit(now, p, v),
 				IsSpare: c.spareIDs[id], IsSeated: seated[id] == worker, Probation: v.conduct.Left,
 				IsAwaited: p != oldest && oldest.crews[stage].Stints[id].MayWork(),

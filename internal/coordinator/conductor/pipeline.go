@@ -25,7 +25,9 @@ type piping struct {
 	writing *step.Entry
 	orders
 	watchedAt time.Time
-	spareIDs  map[uint64]bool // of the latest survey
+	// These are of the latest survey.
+	spareIDs map[uint64]bool
+	ranks    map[uint64]int
 }
 
 // A Write is one transaction in a pipeline's ledger.

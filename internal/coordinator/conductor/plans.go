@@ -46,7 +46,7 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 	for _, named := range found.Sites(sites) {
 		c.place(c.volunteers[named.ID], named.Site)
 	}
-	c.spareIDs = found.Spares
+	c.spareIDs, c.ranks = found.Spares, found.Ranks
 	if controls.IsChanging(c.controls) {
 		found.Placed = c.withoutMoves(found.Placed)
 	}

@@ -33,10 +33,9 @@ type Survey struct {
 	tidies    bool // it makes a plan even if that only drops the departed
 	random    bool
 
-	// These are what Place has found. Only a pipeline has a prediction, and neighbours that it matches.
+	// These are what Place has found. Only a pipeline has a prediction.
 	Placed placement.Plan
 	placement.Prediction
-	Matched [][2]uint64
 }
 
 // A Swarm is what is known of the peers that are present.
@@ -226,7 +225,7 @@ func (s *Survey) Place() (err error) {
 	return err
 }
 
-// search returns the survey's plan, and notes the neighbours that it matches.
+// search returns the survey's plan, and notes its prediction.
 func (s *Survey) search() (placement.Plan, error) {
 	if s.random {
 		return placement.Random(s.swarm, s.work, 1)
@@ -235,11 +234,7 @@ func (s *Survey) search() (placement.Plan, error) {
 	if err != nil || s.work.Microbatches == 0 {
 		return plan, err
 	}
-	prediction, err := placement.Predict(plan, s.swarm, s.work)
-	for _, stage := range prediction.Stages {
-		s.Matched = append(s.Matched, stage.Neighbours...)
-	}
-	s.Prediction = prediction
+	s.Prediction, err = placement.Predict(plan, s.swarm, s.work)
 	return plan, err
 }
 
@@ -248,6 +243,6 @@ func (s *Survey) Log(log *slog.Logger, begun bool) {
 	seconds := func(s float64) time.Duration { return time.Duration(min(s, 1e6) * float64(time.Second)) }
 	if s.StepS > 0 && (s.trial || begun) {
 		log.Info("surveyed", "peers", len(s.Present), "moves", len(s.Placed.Moved(s.previous)), "predicted_step", seconds(s.StepS),
-			"of_it_averaging", seconds(s.AveragingS), "early", len(s.LeadsS), "spares", len(s.Spares), "bottleneck", s.Bottleneck)
+			"of_it_averaging", seconds(s.AveragingS), "spares", len(s.Spares), "bottleneck", s.Bottleneck)
 	}
 }

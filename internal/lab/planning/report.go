@@ -18,7 +18,7 @@ type Report struct {
 	Prediction placement.Prediction `json:"prediction"`
 	// Parameters are those of the model, if the work was worked out from one.
 	Parameters float64 `json:"parameters,omitempty"`
-	// Neighbours has, for each boundary, the matched pairs: a peer of the stage before it and one of the stage after.
+	// Neighbours has, for each boundary, the pairs that exchange microbatches: a peer of the stage before it and one of the stage after.
 	Neighbours [][][]string `json:"neighbours,omitempty"`
 	// Idled are the peers that rest, as their links would cost more than their work brings.
 	Idled []string `json:"idled,omitempty"`

@@ -26,7 +26,8 @@ type Peer struct {
 	*Form
 	Work        *pb.WorkReport
 	IsReachable bool
-	Site        int
+	// Rank is its place in the planner's tour of the sites.
+	Rank int
 	// Link is the slower direction of its access link, in bytes a second, as the leader has it.
 	Link float64
 	// IsOff says that it rests, leaves or has no use for microbatches, and Hindrance why else it can have none.
@@ -100,22 +101,22 @@ func Muster(now time.Time, crews []*Crew, peers [][]Peer, terms Terms) Roster {
 	return r
 }
 
-// lineUp orders a stage, so that those who stand abreast are of one site. Peers behind NAT stand at opposite ends of
+// lineUp orders a stage, so that those who stand abreast are near each other. Peers behind NAT stand at opposite ends of
 // successive stages' lines, so that they face each other as little as can be.
 func (c *Crew) lineUp(peers []Peer, mixes bool) []Peer {
-	place := func(p Peer) (end, site int, draw uint64) {
+	place := func(p Peer) (end, rank int, draw uint64) {
 		if p.IsReachable == (c.stage%2 == 0) {
 			end = 1
 		}
 		if mixes {
 			return 0, 0, scatter(p.Peer, c.key.Step)
 		}
-		return end, p.Site, p.Peer
+		return end, p.Rank, p.Peer
 	}
 	return slices.SortedStableFunc(slices.Values(peers), func(a, b Peer) int {
-		endA, siteA, drawA := place(a)
-		endB, siteB, drawB := place(b)
-		return cmp.Or(endA-endB, siteA-siteB, cmp.Compare(drawA, drawB))
+		endA, rankA, drawA := place(a)
+		endB, rankB, drawB := place(b)
+		return cmp.Or(endA-endB, rankA-rankB, cmp.Compare(drawA, drawB))
 	})
 }
 

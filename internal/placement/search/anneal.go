@@ -25,12 +25,15 @@ func (c Cost) Compare(other Cost) int {
 	return cmp.Or(cmp.Compare(c.Flaws, other.Flaws), cmp.Compare(c.Seconds, other.Seconds))
 }
 
+// A Boundary is what the way between two stages costs, in seconds: for one microbatch there and back, and on its busiest path for all.
+type Boundary struct{ TakesS, BusyS float64 }
+
 // An Objective prices a layout piece by piece, so that a move reprices only what it touched.
 // S is whatever it needs to remember of a stage. Its methods are called from several goroutines.
 type Objective[S any] interface {
 	Stage(position int, peers []int) S
-	Boundary(before, after []int) float64
-	Total(stages []S, boundaries []float64) Cost
+	Boundary(before, after []int) Boundary
+	Total(stages []S, boundaries []Boundary) Cost
 }
 
 // Effort bounds a search by work done, not by the clock, so that a seed always gives the same layout.
@@ -111,7 +114,7 @@ func firstHeat(layout Layout) float64 {
 type state[S any] struct {
 	layout     Layout
 	stages     []S
-	boundaries []float64
+	boundaries []Boundary
 	cost       Cost
 }
 
@@ -119,7 +122,7 @@ func newState[S any](objective Objective[S], layout Layout) *state[S] {
 	s := &state[S]{
 		layout:     slices.Clone(layout),
 		stages:     make([]S, len(layout)),
-		boundaries: make([]float64, len(layout)-1),
+		boundaries: make([]Boundary, len(layout)-1),
 	}
 	s.reprice(objective, nil)
 	return s

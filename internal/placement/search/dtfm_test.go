@@ -56,15 +56,15 @@ func (d dtfm) Stage(_ int, devices []int) (slowestS float64) {
 	return slowestS
 }
 
-func (d dtfm) Boundary(before, after []int) float64 {
+func (d dtfm) Boundary(before, after []int) Boundary {
 	_, slowestS := matching.Bottleneck(len(before), len(after), func(l, r int) float64 { return d.activationS[before[l]][after[r]] })
-	return slowestS
+	return Boundary{TakesS: slowestS}
 }
 
-func (dtfm) Total(stages, boundaries []float64) Cost {
+func (dtfm) Total(stages []float64, boundaries []Boundary) Cost {
 	total := slices.Max(stages)
-	for _, s := range boundaries {
-		total += 2 * s
+	for _, b := range boundaries {
+		total += 2 * b.TakesS
 	}
 	return Cost{Seconds: total}
 }

@@ -16,7 +16,7 @@ func reorder[S any](objective Objective[S], layout Layout, tries int, random *ra
 	for s := range start {
 		start[s] = []int{s}
 	}
-	whole := wholeStages[S]{objective, layout, map[[2]int]S{}, map[[2]int]float64{}}
+	whole := wholeStages[S]{objective, layout, map[[2]int]S{}, map[[2]int]Boundary{}}
 	effort := Effort{Tries: min(mostOrders, max(leastOrders, tries), triesPerPair*len(layout)*len(layout)), KeepSizes: true}
 	order := anneal(whole, start, effort, orderHeat, random).Layout
 	ordered := make(Layout, len(layout))
@@ -30,15 +30,15 @@ type wholeStages[S any] struct {
 	Objective[S]
 	layout     Layout
 	stages     map[[2]int]S
-	boundaries map[[2]int]float64
+	boundaries map[[2]int]Boundary
 }
 
 func (w wholeStages[S]) Stage(position int, stage []int) S {
 	return remember(w.stages, [2]int{position, stage[0]}, func() S { return w.Objective.Stage(position, w.layout[stage[0]]) })
 }
 
-func (w wholeStages[S]) Boundary(before, after []int) float64 {
-	return remember(w.boundaries, [2]int{before[0], after[0]}, func() float64 {
+func (w wholeStages[S]) Boundary(before, after []int) Boundary {
+	return remember(w.boundaries, [2]int{before[0], after[0]}, func() Boundary {
 		return w.Objective.Boundary(w.layout[before[0]], w.layout[after[0]])
 	})
 }

@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/placement/search"
+)
+
+// The leader lines each stage up, and deals every worker a run of microbatches that is as long as its rate calls for.
+// So a worker's neighbours are those who stand abreast of it in the next line.
+
+// A pair is two neighbours, with the part of all microbatches that pass between them.
+type pair struct {
+	before, after int
+	share         float64
+}
+
+// lineUp orders the peers that serve by locality. Those behind NAT stand at one end, and in the next stage at the other.
+func (m *model) lineUp(peers []int, natFirst bool) (line []int, rate float64) {
+	line = m.working(peers)
+	slices.SortFunc(line, func(i, j int) int {
+		a, b := &m.peers[i], &m.peers[j]
+		return cmp.Or(count(a.Reachable == natFirst)-count(b.Reachable == natFirst), a.locality-b.locality, i-j)
+	})
+	for _, i := range line {
+		rate += m.peers[i].rate[between]
+	}
+	return line, rate
+}
+
+// abreast lays two stages' lines side by side.
+func (m *model) abreast(before, after []int) (pairs []pair) {
+	if m.work.Microbatches == 0 {
+		return nil
+	}
+	left, leftRate := m.lineUp(before, false)
+	right, rightRate := m.lineUp(after, true)
+	pairs = make([]pair, 0, len(left)+len(right))
+	const sliver = 1e-9 // runs that end together make no pair of the next two
+	for leftAt, rightAt := 0.0, 0.0; len(left) > 0 && len(right) > 0; {
+		leftEnd, rightEnd := leftAt+m.peers[left[0]].rate[between]/leftRate, rightAt+m.peers[right[0]].rate[between]/rightRate
+		if share := min(leftEnd, rightEnd) - max(leftAt, rightAt); share > sliver {
+			pairs = append(pairs, pair{left[0], right[0], share})
+		}
+		if leftEnd < rightEnd {
+			left, leftAt = left[1:], leftEnd
+		} else {
+			right, rightAt = right[1:], rightEnd
+		}
+	}
+	return pairs
+}
+
+// boundary prices the way between two stages. A step waits for its last microbatch, so slow pairs count for more than their shares.
+func (m *model) boundary(before, after []int) (b search.Boundary) {
+	forth, back := m.work.traffic(front)
+	squares := 0.0
+	for _, p := range m.abreast(before, after) {
+		takesS := m.linkS(p.before, p.after)
+		squares += p.share * takesS * takesS
+		eachS := max(forth/m.pathRate(p.before, p.after), back/m.pathRate(p.after, p.before))
+		b.BusyS = max(b.BusyS, wireOverhead*p.share*float64(m.work.Microbatches)*eachS)
+	}
+	b.TakesS = math.Sqrt(squares)
+	return b
+}
