@@ -66,3 +66,10 @@ func (m *model) boundary(before, after []int) (b search.Boundary) {
 	b.TakesS = math.Sqrt(squares)
 	return b
 }
+
+func (m *model) boundaries(layout search.Layout) (all []search.Boundary) {
+	for s := 1; s < len(layout); s++ {
+		all = append(all, m.boundary(layout[s-1], layout[s]))
+	}
+	return all
+}

@@ -62,10 +62,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	p := Prediction{Stages: make([]StageLoad, len(layout)), Ranks: map[uint64]int{}, Spares: map[uint64]bool{}, Burdens: map[uint64]Burden{}}
 	awake := m
 	m = m.withSpares(groups)
-	boundaries := make([]search.Boundary, len(layout))
-	for s := range len(layout) - 1 {
-		boundaries[s] = m.boundary(layout[s], layout[s+1])
-	}
+	boundaries := m.boundaries(layout)
 	for i, peer := range m.peers {
 		if awake.peers[i].serves && !peer.serves {
 			p.Spares[peer.ID] = true

@@ -1,16 +1,12 @@
 package placement
 
-import (
-	"slices"
-
-	"github.com/commonweal/swarmweave/internal/placement/search"
-)
+import "slices"
 
 // A stage needs three replicas, so a slow link may not be allowed to rest. But a replica needs only the results. A spare gets
 // no microbatches and uploads no gradient, and works at once if its stage's workers are gone.
 
-// spareGain is the share of a step that spares must save. Less is within the noise of the measurements.
-const spareGain = replanGain
+// spareGain is the share of a step that spares must save. They leave a stage's gradient to fewer volunteers.
+const spareGain = 0.15
 
 // withSpares returns the model in which the slowest peers of a layout are spares, if the run asks for the shortest
 // steps and that gains enough.
@@ -19,7 +15,7 @@ func (m *model) withSpares(groups []grouping) *model {
 		return m
 	}
 	costS := func(m *model) float64 {
-		s := m.step(m.loads(groups), make([]search.Boundary, len(groups)))
+		s := m.step(m.loads(groups), m.boundaries(layoutOf(groups)))
 		return s.seconds + s.riskS
 	}
 	best, bestS := m, (1-spareGain)*costS(m)

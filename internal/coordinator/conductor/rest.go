@@ -57,7 +57,7 @@ func (s *stage) tendRest(now time.Time) {
 	seats := each(s.seats, func(seat *seat) rest.Seat {
 		isUnfit := seat.quarantined || seat.onlyAggregates() || !s.hasMemory(seat.volunteer)
 		return rest.Seat{
-			Repose: &seat.repose, ID: seat.id, Up: s.up(seat), Idle: seat.last.GetWork().GetIdle(), Worked: seat.offer().GetWeight() > 0 || seat.stint().HasWorked,
+			Repose: &seat.repose, ID: seat.id, Up: s.up(seat), Down: s.down(seat), Idle: seat.last.GetWork().GetIdle(), Worked: seat.offer().GetWeight() > 0 || seat.stint().HasWorked,
 			Reached: seat.last.GetStanding().GetTrainer().GetStep(), Home: seat.isHome(), Stays: s.plans.StageOf(seat.id) == s.index,
 			Present: seat.isPresent(now), Able: seat.absence(now) == nil && !seat.isAway() && !isUnfit, Member: seat.isMember(), Measured: seat.measured,
 		}

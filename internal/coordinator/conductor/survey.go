@@ -68,6 +68,7 @@ func (v *volunteer) answer(now time.Time) survey.Answer {
 	return survey.Answer{
 		ID: v.id, Present: v.isPresent(now), Unheard: now.Sub(latest(v.ReportedAt, v.ExcusedAt)), Barred: v.revoked || v.suspended != "",
 		Leaving: v.last.GetLeaving(), Missed: v.returning, Landmarks: len(v.landmarks),
+		Pipes: v.seat != nil && v.seat.stage.isPipelined() && !v.seat.rests(),
 	}
 }
 

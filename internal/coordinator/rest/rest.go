@@ -61,7 +61,7 @@ type Stage struct {
 type Seat struct {
 	*Repose
 	ID       uint64
-	Up       bandwidth.Link
+	Up, Down bandwidth.Link
 	Idle     bool   // its trainer takes no microbatches
 	Worked   bool   // in the open step
 	Reached  uint64 // its trainer's step
@@ -109,7 +109,8 @@ func (s Stage) wakeWanted() {
 	}
 }
 
-// wakeNeeded keeps as many replicas at work as a result needs disks. Those that have a state come first.
+// wakeNeeded keeps as many replicas at work as a result needs disks. Those that have a state come first, and then the
+// fastest downlinks: one that rests is too slow to be dealt microbatches, so all that a step waits for is its download.
 func (s Stage) wakeNeeded() (woken []int) {
 	lacking := commit.Copies
 	for i, seat := range s.Seats {
@@ -123,7 +124,7 @@ func (s Stage) wakeNeeded() (woken []int) {
 	}
 	slices.SortStableFunc(woken, func(i, j int) int {
 		a, b := &s.Seats[i], &s.Seats[j]
-		return cmp.Or(cmp.Compare(b.Reached, a.Reached), cmp.Compare(b.Up.Likely, a.Up.Likely))
+		return cmp.Or(cmp.Compare(b.Reached, a.Reached), cmp.Compare(b.Down.Likely, a.Down.Likely), cmp.Compare(b.Up.Likely, a.Up.Likely))
 	})
 	woken = woken[:min(max(0, lacking), len(woken))]
 	for _, i := range woken {

@@ -39,3 +39,11 @@ func TestSleepersAreProbedOneAtATimeAndEverMoreSeldom(t *testing.T) {
 		t.Errorf("three sleepers had %d probes in an hour", probes)
 	}
 }
+
+func TestAmongPeersWithNoStateTheFastestDownlinkIsWoken(t *testing.T) {
+	s := stageOf()
+	s.Seats[2].Up.Likely, s.Seats[2].Down.Likely, s.Seats[4].Up.Likely, s.Seats[4].Down.Likely = 10, 10, 5, 30
+	if woken := s.Tend(time.Unix(1e9, 0)).Woken; !slices.Equal(woken, []int{4}) {
+		t.Errorf("it wakes %v", woken)
+	}
+}

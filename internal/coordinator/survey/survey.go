@@ -22,6 +22,7 @@ type Survey struct {
 	// Present are the peers to describe.
 	Present []uint64
 
+	missing   []uint64
 	swarm     placement.Swarm
 	work      placement.Work
 	previous  placement.Plan
@@ -162,7 +163,7 @@ func (s *Survey) findWorkers(peers []Peer) {
 	// An idle trainer speaks for one step, which cannot end while a stage has nobody. So it counts if just that is lacking.
 	needsIdlers := len(atWork) >= s.work.Stages && len(slices.DeleteFunc(atWork, Peer.isIdle)) < s.work.Stages
 	for i, p := range peers {
-		s.swarm.Peers[i].Contributes = (needsIdlers || !p.isIdle()) && !p.OffWork
+		s.swarm.Peers[i].Contributes = (needsIdlers || !p.isIdle()) && !p.OffWork && !slices.Contains(s.missing, p.ID)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// SeatKeptFor is how long a peer that nobody hears keeps its place in the plan.
 	SeatKeptFor = 30 * time.Second
+	// A pipeline runs at its weakest stage's pace, so it is planned without a worker long before that.
+	workMissedAfter = 8 * time.Second
 	// With nobody coming or going, the plan is held against the measurements this often.
 	routineEvery = 30 * time.Second
 	// A plan sends every peer a new schedule, and the more peers there are, the more often one comes or goes.
@@ -28,7 +30,7 @@ const (
 // A Surveyor remembers one leader's surveys and plans.
 type Surveyor struct {
 	surveyedAt, plannedAt time.Time
-	departed              int  // of the newest plan's peers, at the last roll
+	departed, missing     int  // of the newest plan's peers, at the last roll
 	workersChanged        bool // since the last survey
 	trials                int  // plans made from rehearsals, before the first step
 	settled               bool // the rehearsed plan is the one to start with
@@ -76,6 +78,7 @@ type Answer struct {
 	Barred    bool // revoked or suspended
 	Leaving   bool
 	Missed    bool // a step has committed without it
+	Pipes     bool // it has a part in a pipeline's steps
 	Landmarks int  // how many it has timed
 }
 
@@ -100,8 +103,9 @@ func (s *Surveyor) IsReady(now time.Time, peers int) bool {
 // Begin returns a survey if a new plan may be called for, or nil. Give it to Describe.
 func (s *Surveyor) Begin(now time.Time, run Run, answers []Answer) *Survey {
 	roll := s.callRoll(now, run.Plans, answers)
-	s.workersChanged, s.departed = s.workersChanged || roll.departures > s.departed, roll.departures
-	survey := &Survey{Present: roll.present}
+	s.workersChanged = s.workersChanged || roll.departures > s.departed || len(roll.missing) > s.missing
+	s.departed, s.missing = roll.departures, len(roll.missing)
+	survey := &Survey{Present: roll.present, missing: roll.missing}
 	switch {
 	case len(roll.present) == 0:
 		return nil

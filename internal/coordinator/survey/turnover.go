@@ -25,6 +25,7 @@ type turnover struct{ arrivals, departures int }
 type roll struct {
 	turnover
 	present    []uint64 // those that the next plan is to place
+	missing    []uint64 // the workers among them that it is not to count on
 	hasBarred  bool     // the newest has a peer that must go at once
 	hasSighted bool     // somebody has timed a landmark since the last survey
 }
@@ -45,6 +46,8 @@ func (s *Surveyor) callRoll(now time.Time, book *plans.Book, answers []Answer) (
 				r.departures++
 			}
 			continue
+		case a.Pipes && a.Unheard >= workMissedAfter:
+			r.missing = append(r.missing, a.ID)
 		}
 		r.present, r.hasSighted = append(r.present, a.ID), r.hasSighted || a.Landmarks > s.landmarks[a.ID]
 	}

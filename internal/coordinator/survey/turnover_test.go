@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 func TestInALargeRunDeathsGetNoPlanAndNewcomersComeInBatches(t *testing.T) {
@@ -50,5 +51,24 @@ func TestWhoKeepsItsPlace(t *testing.T) {
 	})
 	if !slices.Equal(r.present, []uint64{1, 5}) || r.turnover != (turnover{1, 2}) || r.hasBarred {
 		t.Errorf("the roll is %+v", r)
+	}
+}
+
+func TestAPipelineIsPlannedWithoutASilentWorkerWithinSeconds(t *testing.T) {
+	now := time.Unix(1e6, 0)
+	plan := &pb.Plan{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2, 3}}}}}}
+	s, run := NewSurveyor(), Run{Plans: plans.Open([]*pb.Plan{plan}), Begun: true, Pipelined: true, Stages: []Stage{{}}}
+	s.surveyedAt = now
+	survey := func(unheard time.Duration) *Survey {
+		return s.Begin(now.Add(unheard), run, []Answer{{ID: 1, Pipes: true}, {ID: 2, Pipes: true, Unheard: unheard}, {ID: 3, Unheard: unheard}})
+	}
+	early, due, again := survey(5*time.Second), survey(9*time.Second), survey(10*time.Second)
+	if early != nil || due == nil || again != nil {
+		t.Fatalf("the surveys after 5, 9 and 10 s are %v, %v and %v", early, due, again)
+	}
+	due.swarm.Peers = make([]placement.Peer, 3)
+	due.findWorkers([]Peer{{ID: 1}, {ID: 2}, {ID: 3}})
+	if peers := due.swarm.Peers; len(due.Present) != 3 || !peers[0].Contributes || peers[1].Contributes {
+		t.Errorf("%v keep their seats, and the planner is shown %+v", due.Present, peers)
 	}
 }
