@@ -958,7 +958,9 @@ type Estimate struct {
 	SharedDown float32          `protobuf:"fixed32,12,opt,name=shared_down,json=sharedDown,proto3" json:"shared_down,omitempty"`
 	Paths      []*Estimate_Path `protobuf:"bytes,13,rep,name=paths,proto3" json:"paths,omitempty"`
 	// That link is not the one which the site's peers are first taken to share.
-	SecondPort    bool `protobuf:"varint,14,opt,name=second_port,json=secondPort,proto3" json:"second_port,omitempty"`
+	SecondPort bool `protobuf:"varint,14,opt,name=second_port,json=secondPort,proto3" json:"second_port,omitempty"`
+	// What may be put on the downlink now: a little less than its limit, or more while that is being tried.
+	DownPace      float32 `protobuf:"fixed32,15,opt,name=down_pace,json=downPace,proto3" json:"down_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1091,13 @@ func (x *Estimate) GetSecondPort() bool {
 		return x.SecondPort
 	}
 	return false
+}
+
+func (x *Estimate) GetDownPace() float32 {
+	if x != nil {
+		return x.DownPace
+	}
+	return 0
 }
 
 // A Pace says how fast one peer sends to each other, in bytes a second.
@@ -3479,7 +3488,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\x06R\n" +
 	"membership\x12\x18\n" +
 	"\acodings\x18\x04 \x01(\x06R\acodings\x122\n" +
-	"\x05spans\x18\x05 \x03(\v2\x1c.swarmweave.v1.Schedule.SpanR\x05spansJ\x04\b(\x10)\"\xdf\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x1c.swarmweave.v1.Schedule.SpanR\x05spansJ\x04\b(\x10)\"\xfc\x03\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
@@ -3499,7 +3508,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"sharedDown\x122\n" +
 	"\x05paths\x18\r \x03(\v2\x1c.swarmweave.v1.Estimate.PathR\x05paths\x12\x1f\n" +
 	"\vsecond_port\x18\x0e \x01(\bR\n" +
-	"secondPort\x1a,\n" +
+	"secondPort\x12\x1b\n" +
+	"\tdown_pace\x18\x0f \x01(\x02R\bdownPace\x1a,\n" +
 	"\x04Path\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +

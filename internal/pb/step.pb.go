@@ -1297,11 +1297,8 @@ type Note struct {
 	Requests []*ParcelRequest `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	// All of those were made before. They are not to be answered if the parcel may still be on its way.
 	Repeats bool `protobuf:"varint,4,opt,name=repeats,proto3" json:"repeats,omitempty"`
-	// The writer's downlink, in bytes a second.
-	Down float32 `protobuf:"fixed32,5,opt,name=down,proto3" json:"down,omitempty"`
-	// The serial of the last parcel that came from the reader, and how fast, in bytes a second.
-	TimedParcel   uint32  `protobuf:"varint,6,opt,name=timed_parcel,json=timedParcel,proto3" json:"timed_parcel,omitempty"`
-	TimedRate     float32 `protobuf:"fixed32,7,opt,name=timed_rate,json=timedRate,proto3" json:"timed_rate,omitempty"`
+	// The most that the reader may send it, in bytes a second.
+	Grant         float32 `protobuf:"fixed32,5,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,23 +1361,9 @@ func (x *Note) GetRepeats() bool {
 	return false
 }
 
-func (x *Note) GetDown() float32 {
+func (x *Note) GetGrant() float32 {
 	if x != nil {
-		return x.Down
-	}
-	return 0
-}
-
-func (x *Note) GetTimedParcel() uint32 {
-	if x != nil {
-		return x.TimedParcel
-	}
-	return 0
-}
-
-func (x *Note) GetTimedRate() float32 {
-	if x != nil {
-		return x.TimedRate
+		return x.Grant
 	}
 	return 0
 }
@@ -2150,16 +2133,13 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\tgradients\x18\x04 \x03(\v2%.swarmweave.v1.ParcelRequest.GradientR\tgradients\x1aJ\n" +
 	"\bGradient\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12*\n" +
-	"\x05trace\x18\x02 \x01(\v2\x14.swarmweave.v1.TraceR\x05trace\"\xdc\x01\n" +
+	"\x05trace\x18\x02 \x01(\v2\x14.swarmweave.v1.TraceR\x05trace\"\x9c\x01\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x128\n" +
 	"\brequests\x18\x03 \x03(\v2\x1c.swarmweave.v1.ParcelRequestR\brequests\x12\x18\n" +
-	"\arepeats\x18\x04 \x01(\bR\arepeats\x12\x12\n" +
-	"\x04down\x18\x05 \x01(\x02R\x04down\x12!\n" +
-	"\ftimed_parcel\x18\x06 \x01(\rR\vtimedParcel\x12\x1d\n" +
-	"\n" +
-	"timed_rate\x18\a \x01(\x02R\ttimedRate\"\xac\x01\n" +
+	"\arepeats\x18\x04 \x01(\bR\arepeats\x12\x14\n" +
+	"\x05grant\x18\x05 \x01(\x02R\x05grant\"\xac\x01\n" +
 	"\n" +
 	"ParcelHead\x12*\n" +
 	"\x05route\x18\x01 \x01(\v2\x14.swarmweave.v1.RouteR\x05route\x12\x12\n" +

@@ -184,7 +184,6 @@ func (p *Peer) makeCore(storage member.Storage) {
 		},
 	})
 	p.member = p.core.Member
-	p.core.Station.Limit(config.UpLimit, config.DownLimit)
 	p.core.Sender.Limit, p.core.Sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler), CanDrip: true}
 }
 

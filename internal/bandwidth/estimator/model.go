@@ -79,6 +79,7 @@ func (e *Estimator) Remember(id uint64) *pb.Estimate {
 	estimate := &pb.Estimate{
 		Up: float32(up.Likely), ProvenUp: float32(up.Proven), UpFilled: p.up.limit > 0, BestUp: float32(p.up.best),
 		Down: float32(down.Likely), ProvenDown: float32(down.Proven), DownFilled: p.down.limit > 0, BestDown: float32(p.down.best),
+		DownPace: float32(down.Pace),
 	}
 	if p.port != nil {
 		estimate.SharedUp, estimate.SharedDown = float32(p.port.up.limit), float32(p.port.down.limit)

@@ -24,11 +24,21 @@ const (
 	largestWrite = 256 << 10
 )
 
-// A Flow is the traffic to one peer. Rates are in bytes a second, and above 0.
+// A Load is what a flow carries.
+type Load uint8
+
+// The loads: a round's chunks, what a peer has asked for, and a pipeline's parcels.
+const (
+	Round Load = iota
+	Fetch
+	Parcels
+)
+
+// A Flow is the traffic to one peer. But all parcels make one flow, as their own order says which goes next.
+// Rates are in bytes a second, and above 0.
 type Flow struct {
-	To uint64
-	// Fetch says that it carries what the peer has asked for, and not the round's chunks.
-	Fetch bool
+	To   uint64
+	Load Load
 	// Rate is its part of the budget, and Ceiling what it may take when others have nothing to send.
 	Rate, Ceiling float64
 	// Phase, from 0 to 1, is how far into its first frame's time the flow begins.
@@ -39,7 +49,12 @@ type Flow struct {
 }
 
 // WriteBytes is how much the flow should send at once. It may always finish a frame.
-func (f *Flow) WriteBytes() int { return int(min(f.Rate*quantum.Seconds(), largestWrite)) }
+func (f *Flow) WriteBytes() int {
+	if f.Load == Parcels {
+		return int(min(f.Ceiling*quantum.Seconds(), largestWrite))
+	}
+	return int(min(f.Rate*quantum.Seconds(), largestWrite))
+}
 
 // A Pacer spreads one sender's bytes over time. The zero value has no flows.
 type Pacer struct {
@@ -56,18 +71,18 @@ type Pacer struct {
 // Set replaces the flows and the budget. Flows that go on keep their places in line.
 func (p *Pacer) Set(now time.Time, budget float64, flows []Flow) {
 	type key struct {
-		to    uint64
-		fetch bool
+		to   uint64
+		load Load
 	}
 	old := make(map[key]*Flow, len(p.flows))
 	for _, f := range p.flows {
-		old[key{f.To, f.Fetch}] = f
+		old[key{f.To, f.Load}] = f
 	}
 	p.readyAt, p.budget = rescale(now, p.readyAt, p.budget/budget), budget
 	p.flows = slices.Grow(p.flows[:0], len(flows))
 	for _, f := range flows {
 		f.turn = p.turn
-		if was := old[key{f.To, f.Fetch}]; was != nil {
+		if was := old[key{f.To, f.Load}]; was != nil {
 			f.turn = p.turn + (was.turn-p.turn)*min(1, was.Rate/f.Rate)
 			f.readyAt = rescale(now, was.readyAt, was.Ceiling/f.Ceiling)
 		}
@@ -129,7 +144,7 @@ func (p *Pacer) Sent(now time.Time, f *Flow, bytes int) {
 	if p.isHeld {
 		p.held += float64(bytes)
 	}
-	if f.Fetch {
+	if f.Load == Fetch {
 		p.matchFetch(f.To, bytes)
 	}
 }
@@ -138,7 +153,7 @@ func (p *Pacer) Sent(now time.Time, f *Flow, bytes int) {
 // connection. If that is slower than the uplink, their rates would leave the round next to nothing of it.
 func (p *Pacer) matchFetch(to uint64, bytes int) {
 	for _, f := range p.flows {
-		if f.To == to && !f.Fetch {
+		if f.To == to && f.Load == Round {
 			f.turn -= float64(bytes) / f.Rate
 		}
 	}

@@ -21,10 +21,15 @@ const (
 	manyMembers, sparedShare = 32, 0.01
 	// A drip keeps the pace itself, and is given frames this much faster until it has enough in hand.
 	dripHaste = 4
+	// A round that has sent nothing for this long waits for something else.
+	roundLull = 100 * time.Millisecond
 )
 
-// A Sender divides one peer's uplink. It finds the budget by itself. The conductor gives each flow of the round a
-// weight, and a ceiling for the links that the sender cannot see.
+// The parcels' weight, as a part of the budget. Beside a round, the older step's bytes go first. Otherwise fetches get 30%.
+var olderParcels, newerParcels, onlyParcels = 4.0, Knob("newer", 0.06), 0.35
+
+// A Sender divides one peer's uplink among rounds, parcels and fetches. It finds the budget by itself. The conductor gives each flow of the round a
+// weight, and a ceiling for the links that the sender cannot see. Parcels have theirs from their receivers' grants.
 type Sender struct {
 	Pacer
 	Uplink Uplink
@@ -40,6 +45,10 @@ type Sender struct {
 	clogged   map[uint64]bool // the flows that are too far behind to be given filler
 	proven    float64         // what the conductor has seen the uplink carry
 	ackShare  float64         // of each byte received, what acknowledging it costs the uplink
+
+	roundStep uint64 // of the round's last write
+	roundAt   time.Time
+	budgets   [6]float64 // after the last samples, the newest first
 
 	clearSamples int // in a row, with no queue and no loss
 }
@@ -123,12 +132,28 @@ func (s *Sender) set(now time.Time) {
 	}
 	for _, id := range s.fetchers {
 		rate := share * budget / float64(len(s.fetchers))
-		flows = append(flows, Flow{To: id, Fetch: true, Rate: rate, Ceiling: max(rate, budget-s.reserved)})
+		flows = append(flows, Flow{To: id, Load: Fetch, Rate: rate, Ceiling: max(rate, budget-s.reserved)})
 	}
 	if s.DripRate() > 0 {
 		budget *= dripHaste
 	}
-	s.Set(now, budget, flows)
+	s.Set(now, budget, append(flows, Flow{Load: Parcels, Rate: onlyParcels * s.Budget(), Ceiling: 2 * s.Budget()}))
+}
+
+// Wrote charges a write to its flow. Its bytes were of some step, which is 0 for what is relayed.
+func (s *Sender) Wrote(now time.Time, f *Flow, step uint64, bytes int) {
+	switch {
+	case f.Load == Round:
+		s.roundStep, s.roundAt = step, now
+	case f.Load == Fetch:
+	case now.Sub(s.roundAt) > roundLull:
+		f.Rate = onlyParcels * s.Budget()
+	case step > s.roundStep:
+		f.Rate = newerParcels * s.Budget()
+	default:
+		f.Rate = olderParcels * s.Budget()
+	}
+	s.Sent(now, f, bytes)
 }
 
 // DripRate is the budget if that is too low for a frame to be sent at once, or else 0.
@@ -182,6 +207,8 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	s.held = 0
 	s.Uplink.Observe(now, sample)
 	s.heedSpurt(sample, held)
+	copy(s.budgets[1:], s.budgets[:])
+	s.budgets[0] = s.Budget()
 	s.set(now)
 	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), WasFull: s.Uplink.wasFull(), Shared: s.Uplink.IsShared()}
 }

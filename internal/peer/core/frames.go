@@ -5,18 +5,20 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // Receive takes a frame from a connection, on which it took so many bytes. It does not keep the payload.
 func (c *Core) Receive(now time.Time, from uint64, f wire.Frame, bytes int) {
+	c.Sender.Received(now, bytes)
 	if f.Kind.IsPipeline() {
 		if isNews := c.Station.Receive(now, from, f); isNews {
 			c.settleStation()
 		}
 		return
 	}
-	c.Sender.Received(now, bytes)
+	c.Station.NoteReceived(bytes)
 	if f.Kind.IsFetch() && f.To != 0 && f.To != c.config.ID && !c.Member.Serves(f.To) && !c.links.IsConnected(f.To) {
 		return // any number is an ID, and each would get a queue
 	}
@@ -38,19 +40,14 @@ func (c *Core) Lost(now time.Time, neighbour uint64) {
 	c.Settle(now)
 }
 
-// Pump reduces one chunk, and makes a write or two, so that no call takes long. If there was nothing to do, wake says when
+// Pump reduces one chunk, and makes one write, so that no call takes long. If there was nothing to do, wake says when
 // there may be, or is zero if only an event can help.
 func (c *Core) Pump(now time.Time) (isAtWork bool, wake time.Time) {
 	reduced := c.Member.Work()
-	// A free connection is offered to a parcel first, as a round's frame may take long to drip through it.
-	sentParcel, parcelAt := c.sendParcel(now)
-	sentChunks, wake := c.sendChunks(now)
-	if wake.IsZero() || (!parcelAt.IsZero() && parcelAt.Before(wake)) {
-		wake = parcelAt
-	}
+	sent, wake := c.send(now)
 	c.Member.Stirred() // by the pump itself, which is awake
 	c.Settle(now)
-	return reduced || sentParcel || sentChunks, wake
+	return reduced || sent, wake
 }
 
 // Exchange takes a job that has run, or is empty, and reports whether it has filled that again.
@@ -61,25 +58,51 @@ func (c *Core) Exchange(now time.Time, job *member.Job) (hasJob bool) {
 	return hasJob
 }
 
-// sendChunks makes the pacer's next write, or says when there may be one.
-func (c *Core) sendChunks(now time.Time) (sent bool, wake time.Time) {
+// send makes the pacer's next write, or says when there may be one.
+func (c *Core) send(now time.Time) (sent bool, wake time.Time) {
 	c.Sender.Serve(now, c.Member.Fetchers(), c.Member.Owes)
 	c.Member.Ration(now, c.Sender.Budget())
 	if enough := c.links.Drip(c.Sender.DripRate()); enough > 0 {
 		return false, now.Add(enough)
 	}
+	var turn *station.Turn
+	var grantedAt time.Time
 	flow, wake := c.Sender.Next(now, func(f *pacing.Flow) bool {
-		return (f.Fetch || c.Member.Owes(f.To) || c.fills(now, f.To)) && c.links.CanSend(f.To)
+		if f.Load == pacing.Parcels {
+			turn, grantedAt = c.Station.Next(now, c.links.CanSend)
+			return turn != nil
+		}
+		return (f.Load == pacing.Fetch || c.Member.Owes(f.To) || c.fills(now, f.To)) && c.links.CanSend(f.To)
 	})
-	if flow == nil {
+	switch {
+	case flow == nil && (wake.IsZero() || (!grantedAt.IsZero() && grantedAt.Before(wake))):
+		return false, grantedAt
+	case flow == nil:
 		return false, wake
-	}
-	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) { return c.nextFrame(now, flow, buffer) })
-	if bytes > 0 {
-		c.Sender.Sent(now, flow, bytes)
-		c.Station.Yield(now, bytes, flow.Fetch)
+	case flow.Load == pacing.Parcels:
+		write := c.Station.Take(now, turn, flow.WriteBytes())
+		c.Sender.Wrote(now, flow, write.Step, c.links.WriteAll(write.Hop, write.Frames))
+		c.postLetters()
+	default:
+		c.sendChunks(now, flow)
 	}
 	return true, time.Time{}
+}
+
+func (c *Core) sendChunks(now time.Time, flow *pacing.Flow) {
+	step := uint64(0)
+	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) {
+		f, ok := c.nextFrame(now, flow, buffer)
+		step = max(step, f.Step)
+		return f, ok
+	})
+	if bytes == 0 {
+		return
+	}
+	c.Sender.Wrote(now, flow, step, bytes)
+	if flow.Load == pacing.Round {
+		c.Station.NoteSent(bytes)
+	}
 }
 
 func (c *Core) fills(now time.Time, to uint64) bool {
@@ -87,7 +110,7 @@ func (c *Core) fills(now time.Time, to uint64) bool {
 }
 
 func (c *Core) nextFrame(now time.Time, flow *pacing.Flow, buffer []byte) (wire.Frame, bool) {
-	if flow.Fetch {
+	if flow.Load == pacing.Fetch {
 		f, ok := c.Member.NextKept(flow.To, buffer)
 		if ok && c.IsLeaving() && c.Member.Has(f.Step, f.Name) {
 			c.noteServed(now, flow.To, f)
@@ -99,19 +122,6 @@ func (c *Core) nextFrame(now time.Time, flow *pacing.Flow, buffer []byte) (wire.
 		return wire.Frame{Kind: wire.Filler, Payload: c.config.Filler}, true
 	}
 	return f, ok
-}
-
-// sendParcel makes the station's next write, or says when there may be one.
-func (c *Core) sendParcel(now time.Time) (sent bool, wake time.Time) {
-	write, wake := c.Station.Next(now, c.links.CanSend)
-	if len(write.Frames) == 0 {
-		return false, wake
-	}
-	bytes := c.links.WriteAll(write.Hop, write.Frames)
-	c.Sender.Charge(now, write.Displaces)
-	c.Sender.Note(max(0, float64(bytes)-write.Displaces))
-	c.postLetters()
-	return true, wake
 }
 
 // TickStation is the station's clock, which may stop once it is not busy.

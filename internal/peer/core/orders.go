@@ -227,7 +227,7 @@ func (c *Core) flush(s *allreduce.Schedule, pace *pb.Pace) {
 
 // steer gives the station its part of an order, after the member has had its own. It reports whether that needs other connections.
 func (c *Core) steer(now time.Time, order *pb.Order) bool {
-	c.Station.Measure(c.pace.GetEstimate())
+	c.Station.Measure(c.Sender.Access(c.pace.GetEstimate()))
 	isNew := c.Station.Steer(now, order.Epoch, order.Work)
 	if isNew {
 		c.host.Wake(CallsDue)

@@ -95,6 +95,7 @@ func (c *Core) beat(now time.Time, report *pb.Report) *pb.Traffic {
 	traffic, seen := c.links.Meter(now, interval, report)
 	traffic.IntervalUs = uint32(interval.Microseconds())
 	c.Sender.Observe(now, traffic, seen)
+	c.Station.Measure(c.Sender.Access(c.pace.GetEstimate()))
 	c.log.Debug("steered", "uplink", &c.Sender.Uplink)
 	c.host.Wake(PumpDue)
 	return traffic

@@ -3,7 +3,6 @@ package station
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -26,12 +25,10 @@ type assembly struct {
 	size    int
 	chunks  [][]byte // only what has come takes memory
 	missing int
-	begunAt time.Time
-	isProbe bool
 }
 
 // assemble takes a chunk of a parcel that the worker has asked for. It reports whether that is whole now.
-func (t *transport) assemble(now time.Time, n *neighbour, f wire.Frame) (isWhole bool) {
+func (t *transport) assemble(n *neighbour, f wire.Frame) (isWhole bool) {
 	slot := worker.Slot{Entry: f.Coding, Cell: int(min(f.Microbatch, mostWidth)), IsGradient: f.Kind == wire.Gradient}
 	size, chunk := int(f.Group), int(f.Chunk)
 	head, payload, isSound := splitChunk(f)
@@ -44,7 +41,7 @@ func (t *transport) assemble(now time.Time, n *neighbour, f wire.Frame) (isWhole
 		return false
 	}
 	if a == nil || a.serial != f.Attempt || a.size != size {
-		a = &assembly{serial: f.Attempt, size: size, chunks: make([][]byte, chunks(size)), missing: chunks(size), begunAt: now, isProbe: f.Weight > 0}
+		a = &assembly{serial: f.Attempt, size: size, chunks: make([][]byte, chunks(size)), missing: chunks(size)}
 		n.arriving[slot] = a
 		t.countWaiting()
 	}
@@ -59,7 +56,7 @@ func (t *transport) assemble(now time.Time, n *neighbour, f wire.Frame) (isWhole
 		return false
 	}
 	delete(n.arriving, slot)
-	t.deliver(now, n, slot, a)
+	t.deliver(n, slot, a)
 	return true
 }
 
@@ -76,8 +73,7 @@ func splitChunk(f wire.Frame) (head *pb.ParcelHead, payload []byte, isSound bool
 	return head, f.Payload[length:], true
 }
 
-func (t *transport) deliver(now time.Time, n *neighbour, slot worker.Slot, a *assembly) {
-	n.timed = timing{a.serial, float32(t.access.received(a.size, now.Sub(a.begunAt)))}
+func (t *transport) deliver(n *neighbour, slot worker.Slot, a *assembly) {
 	p := message.ToParcel(a.head, n.Peer, t.self.Peer, slices.Concat(a.chunks...))
 	if p.From.Worker != n.Worker || slot != (worker.Slot{Entry: p.Entry, Cell: p.Cell, IsGradient: p.IsGradient}) {
 		return
@@ -85,7 +81,6 @@ func (t *transport) deliver(now time.Time, n *neighbour, slot worker.Slot, a *as
 	if isTaken := t.worker.Receive(p); isTaken {
 		t.sightings.count(p)
 	}
-	n.urgent = n.urgent || a.isProbe // its sender waits to hear how fast it came
 }
 
 // isSwampedBy reports whether a neighbour has so many activations here that it would leave others too little of the budget.

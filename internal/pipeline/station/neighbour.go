@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/step/worker"
@@ -43,18 +44,16 @@ type neighbour struct {
 	urgent       bool // the next note must not wait
 	owesEcho     bool // chunks have come through a relay, and their sender waits to hear of the note after them
 
-	down              float64   // its link's, in bytes a second, or 0
-	readyAt           time.Time // when that has room for more
-	window            window
-	unconfirmed       []*sending // these have left for it, and may not have arrived
-	arriving          map[worker.Slot]*assembly
-	timed, timedThere timing
-}
+	// Its claim on this peer's downlink, and the grant that it was last told.
+	claim pacing.Claim
+	told  float64
+	// Its own grant, in bytes a second, or 0, and when that has room for more.
+	granted float64
+	readyAt time.Time
 
-// A timing is the last parcel that came in one direction, and how fast.
-type timing struct {
-	parcel uint32
-	rate   float32
+	window      window
+	unconfirmed []*sending // these have left for it, and may not have arrived
+	arriving    map[worker.Slot]*assembly
 }
 
 func (t *transport) neighbour(id step.Worker) *neighbour {

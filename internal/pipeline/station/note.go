@@ -44,9 +44,8 @@ func (t *transport) writeNote(now time.Time, n *neighbour, requests []worker.Req
 		}
 	}
 	n.window.mark(t.notes)
-	note := &pb.Note{
-		Number: t.notes, Echo: n.read, Repeats: areRepeats, Down: float32(t.access.down()), TimedParcel: n.timed.parcel, TimedRate: n.timed.rate,
-	}
+	n.told = n.claim.Grant
+	note := &pb.Note{Number: t.notes, Echo: n.read, Repeats: areRepeats, Grant: float32(n.told)}
 	for _, r := range requests {
 		r.Gradients = r.Gradients[:min(len(r.Gradients), mostGradients)]
 		note.Requests = append(note.Requests, message.FromRequest(r))
@@ -70,12 +69,8 @@ func (t *transport) readNote(now time.Time, n *neighbour, payload []byte) {
 		n.unconfirmed = slices.DeleteFunc(n.unconfirmed, func(p *sending) bool { return p.followedBy != 0 && p.followedBy <= note.Echo })
 	}
 	n.urgent, n.owesEcho = n.urgent || n.owesEcho, false
-	if pipeline.IsPositive(note.Down) {
-		n.down = float64(note.Down)
-	}
-	if timed := (timing{note.TimedParcel, note.TimedRate}); timed != n.timedThere && (timed.rate == 0 || pipeline.IsPositive(timed.rate)) {
-		n.timedThere = timed
-		t.access.sent(timed.parcel, float64(timed.rate))
+	if pipeline.IsPositive(note.Grant) {
+		n.granted = float64(note.Grant)
 	}
 	for _, request := range note.Requests[:min(len(note.Requests), mostRequests)] {
 		if request.Version <= t.version+mostEntriesAhead {

@@ -15,18 +15,17 @@ import (
 
 const (
 	chunkBytes = 16 << 10
-	// One sender fills only this part of a neighbour's downlink, since others send to it too.
-	downlinkShare = 0.7
+	// A sender that wakes late may catch up on this much of a neighbour's grant.
+	burst = 15 * time.Millisecond
 )
 
 // A sending is a parcel on its way to a neighbour.
 type sending struct {
 	worker.Parcel
-	to      *neighbour
-	serial  uint32
-	sent    int // chunks
-	sentAt  time.Time
-	isProbe bool
+	to     *neighbour
+	serial uint32
+	sent   int // chunks
+	sentAt time.Time
 	// followedBy is the first note that was written well after the last chunk.
 	followedBy uint64
 }
@@ -53,17 +52,14 @@ func (t *transport) enqueue(parcel worker.Parcel) {
 // HasParcel reports whether Next may have anything.
 func (t *transport) HasParcel() bool { return len(t.uplink.queues) > 0 || len(t.outbox) > 0 }
 
-// next is Station.Next. Parcels leave one after another, since two that share a link both arrive late.
-func (t *transport) next(now time.Time, hasRoom func(hop uint64) bool, isLinkBound func(time.Time) bool) (w Write, wake time.Time) {
-	if !t.HasParcel() {
-		return w, wake
-	}
-	if t.uplink.readyAt.After(now) {
-		return w, t.uplink.readyAt
-	}
-	if w = t.uplink.nextRelayed(now, t.access.pace(), hasRoom); w.bytes > 0 {
-		t.uplink.charge(now, &w, t.access.pace())
-		return w, wake
+// A Turn is what would leave next: something of a relay's queue, or of a parcel. It holds until the station's next event.
+type Turn struct{ queue, parcel int }
+
+// Next finds a turn on one of the connections that have room. If there is none, wake says when to ask again, or is zero if only
+// an event can help. Parcels leave one after another as far as their grants allow, since two that share a link both arrive late.
+func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Turn, wake time.Time) {
+	if i := slices.IndexFunc(t.uplink.queues, func(q *queue) bool { return hasRoom(q.to) }); i >= 0 {
+		return &Turn{queue: i, parcel: -1}, wake
 	}
 	var blocked []*neighbour
 	for i, p := range t.outbox {
@@ -72,30 +68,22 @@ func (t *transport) next(now time.Time, hasRoom func(hop uint64) bool, isLinkBou
 			continue
 		case !n.hasWay() || n.isWindowFull() || !hasRoom(n.hop):
 		case !n.readyAt.After(now):
-			if p.sent == 0 {
-				p.isProbe = t.access.wantsProbe(p, isLinkBound(now))
-			}
-			return t.send(now, i), wake
+			return &Turn{queue: -1, parcel: i}, time.Time{}
 		case wake.IsZero() || n.readyAt.Before(wake):
 			wake = n.readyAt
 		}
 		blocked = append(blocked, p.to)
 	}
-	return w, wake
+	return nil, wake
 }
 
-// send returns the next write of a parcel in the outbox, and charges it to the uplink.
-func (t *transport) send(now time.Time, i int) Write {
-	p, rate := t.outbox[i], t.access.pace()
-	if p.isProbe {
-		rate *= probeSpeed
+// Take returns a turn's write, of about so many bytes.
+func (t *transport) Take(now time.Time, turn *Turn, aboutBytes int) Write {
+	if turn.queue >= 0 {
+		return t.uplink.nextRelayed(now, turn.queue, aboutBytes)
 	}
-	w := t.pack(now, p, rate)
-	if p.isProbe && p.isAllSent() {
-		// If the link is no faster than was thought, its queue must drain.
-		t.uplink.readyAt = now.Add(time.Duration((probeSpeed - 1) * float64(len(p.Data)) / rate * float64(time.Second)))
-	}
-	t.uplink.charge(now, &w, rate)
+	i, p := turn.parcel, t.outbox[turn.parcel]
+	w := t.pack(now, p, aboutBytes)
 	if p.isAllSent() {
 		p.Data, p.sentAt = nil, now
 		t.outbox = slices.Delete(t.outbox, i, i+1)
@@ -107,22 +95,17 @@ func (t *transport) send(now time.Time, i int) Write {
 	return w
 }
 
-// pack fills a write with a parcel's next chunks, and charges it to the neighbour's downlink.
-func (t *transport) pack(now time.Time, p *sending, rate float64) Write {
-	n := p.to
+// pack fills a write with a parcel's next chunks, and charges it to the neighbour's grant.
+func (t *transport) pack(now time.Time, p *sending, aboutBytes int) Write {
+	n, rate := p.to, t.rateTo(p.to)
 	w := Write{Hop: n.hop, Step: p.Step}
-	if down := downlinkShare * n.down; down > firstGuess/100 && !p.isProbe {
-		rate = min(rate, down)
-	}
+	aboutBytes = min(aboutBytes, int(rate*burst.Seconds()))
 	f := t.frame(wire.Activation, n)
 	if p.IsGradient {
 		f.Kind = wire.Gradient
 	}
-	if p.isProbe {
-		f.Weight = 1
-	}
 	f.Plan, f.Step, f.Coding, f.Microbatch, f.Attempt, f.Group = p.Plan, p.Step, p.Entry, uint64(p.Cell), p.serial, uint32(len(p.Data))
-	for ; !p.isAllSent() && !w.isFull(rate) && !n.isWindowFull(); p.sent++ {
+	for ; !p.isAllSent() && !w.isFull(aboutBytes) && !n.isWindowFull(); p.sent++ {
 		f.Chunk, f.Payload = uint32(p.sent), p.Data[p.sent*chunkBytes:min(len(p.Data), (p.sent+1)*chunkBytes)]
 		if p.sent == 0 {
 			head, _ := proto.Marshal(message.FromParcel(p.Parcel)) // it has no strings, so it cannot fail
@@ -132,6 +115,9 @@ func (t *transport) pack(now time.Time, p *sending, rate float64) Write {
 		w.add(wrapped)
 		n.noteSent(wireBytes(wrapped))
 	}
-	n.readyAt = w.charge(now, n.readyAt, rate)
+	if earliest := now.Add(-burst); n.readyAt.Before(earliest) {
+		n.readyAt = earliest
+	}
+	n.readyAt = n.readyAt.Add(time.Duration(float64(w.bytes) / rate * float64(time.Second)))
 	return w
 }

@@ -29,7 +29,7 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 		}
 	}
 	report.Idle, report.Leaving, report.SealKey = s.trainer.isIdle, s.isLeaving, s.sealKey.PublicKey().Bytes()
-	report.ComputeS, report.Link = float32(s.trainer.steadyS), float32(s.access.link())
+	report.ComputeS, report.Link = float32(s.trainer.steadyS), float32(s.link())
 	if computeS := s.trainer.computeS(now); computeS > 0 && s.place != nil { // before its first step, the leader knows better what a stage asks of a link
 		rate, _ := s.capacity(computeS)
 		report.Rate = float32(rate * (1 - s.trainer.failing))
@@ -43,17 +43,4 @@ func (s *Station) capacity(computeS float64) (rate, serviceS float64) {
 		return 1 / computeS, computeS
 	}
 	return pipeline.Capacity(s.Pipeline(), int(s.place.Stage), int(s.place.Shape.GetStages()), computeS, s.spareLink())
-}
-
-// isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.
-func (s *Station) isLinkBound(now time.Time) bool {
-	computeS := s.trainer.computeS(now)
-	_, serviceS := s.capacity(computeS)
-	return serviceS > 1.7*computeS
-}
-
-// Next returns what to write now on one of the connections that have room. If it has no frames, wake says when to
-// ask again, or is zero if only an event can help.
-func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, wake time.Time) {
-	return s.next(now, hasRoom, s.isLinkBound)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
@@ -20,8 +22,12 @@ type transport struct {
 	self    step.Worker
 	worker  *worker.Worker
 	sealKey *ecdh.PrivateKey
-	access  access
 	uplink  uplink
+
+	access   pacing.Access
+	downlink pacing.Downlink
+	// roundBytes is what the peer has sent for the open step's round, and for the last.
+	roundBytes [2]float64
 
 	version    uint64 // of the worker's order
 	roomBytes  int    // that a parcel usually needs
@@ -44,8 +50,7 @@ type Letter struct {
 
 func newTransport(self step.Worker) transport {
 	t := transport{self: self, sealKey: newSealKey(), uplink: uplink{queueOf: map[[2]uint64]*queue{}, heldFor: map[uint64]int{}}}
-	t.Measure(&pb.Estimate{Up: firstGuess, Down: firstGuess})
-	t.Limit(0, 0)
+	t.Measure(pacing.Access{Up: bandwidth.FirstGuess, Down: bandwidth.FirstGuess, Intake: bandwidth.FirstGuess})
 	return t
 }
 
@@ -81,8 +86,7 @@ func (t *transport) follow(now time.Time, order step.Order, work *pb.WorkOrder) 
 
 // turn is the opening of a step, in which the whole pipeline should carry so many microbatches a second.
 func (t *transport) turn(rate float32) {
-	t.uplink.roundBytes = [...]float64{0, t.uplink.roundBytes[0]}
-	t.access.wait, t.access.backoff = 0, 0
+	t.roundBytes = [...]float64{0, t.roundBytes[0]}
 	t.noteRate(rate)
 }
 
@@ -91,6 +95,7 @@ func (t *transport) receive(now time.Time, hop uint64, f wire.Frame) (isNews boo
 	if f.To != t.self.Peer {
 		if f.From == hop {
 			t.uplink.relay(now, f)
+			t.downlink.Take(len(f.Payload))
 		}
 		return true
 	}
@@ -107,7 +112,8 @@ func (t *transport) receive(now time.Time, hop uint64, f wire.Frame) (isNews boo
 		return true
 	}
 	n.unheard, n.owesEcho = 0, hop != n.Peer
-	return t.assemble(now, n, f)
+	n.claim.Use(f.Step, len(f.Payload))
+	return t.assemble(n, f)
 }
 
 // lost asks again for whatever was to come through a connection that has broken.
@@ -122,6 +128,7 @@ func (t *transport) lost(now time.Time, hop uint64) {
 func (t *transport) tick(now time.Time, passed time.Duration) {
 	t.uplink.forget(now)
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *neighbour) bool { return !n.isLinked && now.Sub(n.heardAt) > keptFor })
+	t.grant(passed)
 	for _, n := range t.neighbours {
 		if !n.isLinked {
 			continue

@@ -11,19 +11,12 @@ import (
 )
 
 const (
-	// A sender writes a quantum at a time, and if it wakes late may catch up on a burst. Together they fit a router's
-	// buffer. Smaller writes cost much more processor time.
-	quantum, burst = 20 * time.Millisecond, 25 * time.Millisecond
 	// What waits to be relayed is bounded, for each sender and by the peer's budget. The two ends make good whatever is dropped.
 	mostRelayedBytes, mostQueues = 2 * pipeline.RelayedBytes, 8192
 )
 
-// An uplink paces all that the station sends.
+// An uplink has what the station relays.
 type uplink struct {
-	readyAt time.Time
-	// roundBytes is what the peer has sent for the open step's round, and for the last.
-	roundBytes [2]float64
-	turns      turns
 	// Each pair for which it relays has a queue, and they take turns. So none keeps another's notes from crossing.
 	queues  []*queue
 	queueOf map[[2]uint64]*queue
@@ -60,14 +53,10 @@ func (u *uplink) hold(from uint64, bytes int) {
 	}
 }
 
-// nextRelayed returns a write from the first queue whose hop has room, and sends that queue to the back.
-func (u *uplink) nextRelayed(now time.Time, rate float64, hasRoom func(hop uint64) bool) (w Write) {
-	i := slices.IndexFunc(u.queues, func(q *queue) bool { return hasRoom(q.to) })
-	if i < 0 {
-		return w
-	}
+// nextRelayed returns a write from a queue, and sends that to the back.
+func (u *uplink) nextRelayed(now time.Time, i, aboutBytes int) (w Write) {
 	q := u.queues[i]
-	for w.Hop, q.movedAt = q.to, now; len(q.frames) > 0 && !w.isFull(rate); q.frames = q.frames[1:] {
+	for w.Hop, q.movedAt = q.to, now; len(q.frames) > 0 && !w.isFull(aboutBytes); q.frames = q.frames[1:] {
 		w.add(q.frames[0])
 		q.frames[0] = wire.Frame{}
 	}
@@ -107,23 +96,9 @@ type Write struct {
 	// Step is that of the parcel, or 0 for what is relayed.
 	Step   uint64
 	Frames []wire.Frame
-	// Displaces is for how many bytes the peer's other traffic is to wait.
-	Displaces float64
-	bytes     int
+	bytes  int
 }
 
 func (w *Write) add(f wire.Frame) { w.Frames, w.bytes = append(w.Frames, f), w.bytes+wireBytes(f) }
 
-// isFull reports whether the write has enough for a rate.
-func (w *Write) isFull(rate float64) bool {
-	const largest = 256 << 10
-	return w.bytes > 0 && float64(w.bytes+chunkBytes) > min(largest, rate*quantum.Seconds())
-}
-
-// charge returns when a link that was ready at some time is ready again, after a write.
-func (w *Write) charge(now, readyAt time.Time, rate float64) time.Time {
-	if readyAt.Before(now.Add(-burst)) {
-		readyAt = now.Add(-burst)
-	}
-	return readyAt.Add(time.Duration(float64(w.bytes) / rate * float64(time.Second)))
-}
+func (w *Write) isFull(aboutBytes int) bool { return w.bytes > 0 && w.bytes+chunkBytes > aboutBytes }

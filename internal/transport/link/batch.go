@@ -51,8 +51,6 @@ func (b *Batch) Add(f wire.Frame) {
 // Bytes is what the batch will put on its connection.
 func (b *Batch) Bytes() int { return b.bytes }
 
-func (b *Batch) isPipeline() bool { return len(b.frames) > 0 && b.frames[0].Kind.IsPipeline() }
-
 // Release gives the batch and its buffers back.
 func (b *Batch) Release() {
 	for _, buffer := range b.buffers {

@@ -152,10 +152,7 @@ func (l *lane) writeBatch(batch *Batch) error {
 	l.mesh.up.spend(batch.Bytes(), l.closed)
 	l.socket.cork()
 	kind, through := byte(dataFrame), &l.mesh.drip
-	if batch.isPipeline() { // the next stage waits for it, so it goes at once and the rest makes room
-		through.charge(time.Now(), batch.Bytes())
-		through = new(drip)
-	} else if through.isSlow() {
+	if through.isSlow() {
 		kind, batch.stamp = drippedFrame, l.mesh.stamp(through.nextAt(time.Now()))
 	}
 	for i := range batch.frames {

@@ -1,0 +1,47 @@
+package pacing
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An Access is what a peer believes of its own line, in bytes a second.
+type Access struct {
+	// Up and Down are what it can be counted on for. Microbatches are dealt by them.
+	Up, Down float64
+	// Intake is what may be put on the downlink now: a little less than its limit, or more while that is being tried.
+	Intake float64
+	// Paths are those with a limit of their own.
+	Paths []*pb.Estimate_Path
+}
+
+// PathTo is the limit of the path to a peer, if it has one.
+func (a Access) PathTo(id uint64) (limit float64, isLimited bool) {
+	i := slices.IndexFunc(a.Paths, func(path *pb.Estimate_Path) bool { return path.GetTo() == id })
+	if i < 0 {
+		return 0, false
+	}
+	return positive(a.Paths[i].GetLimit()), true
+}
+
+// Access goes by the conductor's estimate, which may be nil. But the sender is the first to know that its uplink has collapsed.
+func (s *Sender) Access(e *pb.Estimate) Access {
+	// Flows that meet make an estimate dip. A deal that followed would leave the line too little work to show that it has more.
+	const dip, usual = 1.3, 0.95
+	believe := func(rate, best float32, wasFull bool) float64 {
+		if !wasFull { // a low figure may only mean that little has been sent
+			return max(bandwidth.FirstGuess, positive(rate))
+		}
+		return max(positive(rate), min(dip*positive(rate), usual*positive(best)))
+	}
+	a := Access{Up: believe(e.GetUp(), e.GetBestUp(), e.GetUpFilled()), Down: believe(e.GetDown(), e.GetBestDown(), e.GetDownFilled()), Paths: e.GetPaths()}
+	if lately := slices.Max(s.budgets[:]); s.Uplink.limit > 0 && lately > 0 {
+		a.Up = min(a.Up, dip*lately)
+	}
+	if a.Intake = positive(e.GetDownPace()); !e.GetDownFilled() {
+		a.Intake = max(a.Intake, a.Down)
+	}
+	return a
+}
