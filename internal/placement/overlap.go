@@ -10,8 +10,8 @@ const (
 	ackShare = 0.018
 	// crowding is how far a step is from the best order of its two halves, as a share of it.
 	crowding = 0.25
-	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone. It goes first, as the older step's.
-	roundsShare = 0.85
+	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone.
+	roundsShare = 0.7
 	// fullest is how busy the busiest stage can be kept, as queues run empty.
 	fullest = 0.98
 	// The slowest stage's bound sets the step. But queues bridge only a few seconds, so others that are nearly as slow add a little.

@@ -8,17 +8,18 @@ import (
 // No plan can say when a parcel will be ready, and a sender cannot see what others send to the same neighbour. So each receiver
 // divides what rounds and fetches leave of its downlink among the senders of its parcels, several times a second.
 
-var (
-	// Parcels fill this part of a downlink, and have the least whatever else arrives.
-	parcelsPart, leastParcelsPart = Knob("part", 0.9), 0.1
+const (
+	// Parcels fill this part of a downlink. They have the least whatever else arrives, as on the uplinks.
+	parcelsPart, leastParcelsPart = 0.95, 0.45
 	// A sender keeps this part of what it has lately used. The rest goes first to those that have used most of their grants.
-	kept = Knob("kept", 0.7)
+	kept = 0.7
 	// That rest is promised this many times over, as few take all. A router's buffer holds the excess until the next division.
-	overbooking = Knob("over", 1.3)
+	// The excess shrinks to nothing as the last part of the room is used.
+	overbooking, lastPart = 1.7, 0.15
 	// The sender of an older step's parcels has this many times the claim.
-	seniority = Knob("senior", 3)
+	seniority = 3
 	// Rounds and fetches are left this many times what they take, as they may be gathering speed.
-	othersMargin = Knob("margin", 1.1)
+	othersMargin = 1.1
 	// What a sender has used is averaged over a few parcels. Other bytes are made room for at once.
 	parcelsMemory, othersMemory = 400 * time.Millisecond, 100 * time.Millisecond
 )
@@ -66,17 +67,17 @@ func (d *Downlink) Divide(passed time.Duration, rate float64, claims []*Claim) {
 	}
 	hunger, hungers := make([]float64, len(claims)), 0.0
 	for i, c := range claims {
-		hunger[i] = leastHunger
-		if taken := min(1, c.use.rate/max(c.Grant, 1)); c.step < newest {
-			hunger[i] += seniority * taken * taken
-		} else {
-			hunger[i] += taken * taken
+		taken := min(1, c.use.rate/max(c.Grant, 1))
+		hunger[i] = taken * taken
+		if c.step < newest {
+			hunger[i] *= seniority
 		}
+		hunger[i] += leastHunger
 		hungers += hunger[i]
 	}
 	keeps := kept * min(1, room/max(used, 1))
+	rest := (room - keeps*used) * (1 + (overbooking-1)*min(1, max(0, 1-used/room)/lastPart))
 	for i, c := range claims {
-		c.Grant = keeps*c.use.rate + overbooking*(room-keeps*used)*hunger[i]/hungers
-		c.Grant = min(c.Grant, room)
+		c.Grant = min(room, keeps*c.use.rate+rest*hunger[i]/hungers)
 	}
 }

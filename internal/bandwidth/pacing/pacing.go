@@ -50,8 +50,8 @@ type Flow struct {
 
 // WriteBytes is how much the flow should send at once. It may always finish a frame.
 func (f *Flow) WriteBytes() int {
-	if f.Load == Parcels {
-		return int(min(f.Ceiling*quantum.Seconds(), largestWrite))
+	if f.Load == Parcels { // smaller writes cost much more processor time
+		return int(min(2*f.Rate*quantum.Seconds(), largestWrite))
 	}
 	return int(min(f.Rate*quantum.Seconds(), largestWrite))
 }

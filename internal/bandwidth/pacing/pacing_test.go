@@ -67,13 +67,13 @@ func TestAFlowAloneTakesItsCeilingOrTheBudget(t *testing.T) {
 
 func TestAFetchLeavesTheRoundHalfOfASlowConnection(t *testing.T) {
 	const frames = 1000
-	s := newSender(1e8, pacing.Flow{To: 1, Rate: 1e5, Ceiling: 1e6}, pacing.Flow{To: 1, Fetch: true, Rate: 15e6, Ceiling: 1e8})
+	s := newSender(1e8, pacing.Flow{To: 1, Rate: 1e5, Ceiling: 1e6}, pacing.Flow{To: 1, Load: pacing.Fetch, Rate: 15e6, Ceiling: 1e8})
 	sent := map[bool]float64{}
 	for range frames {
 		s.now = s.now.Add(100 * time.Millisecond) // only then has the connection room for another frame
 		flow, _ := s.Next(s.now, all)
 		s.Sent(s.now, flow, frameBytes)
-		sent[flow.Fetch] += frameBytes
+		sent[flow.Load == pacing.Fetch] += frameBytes
 	}
 	wantNear(t, "the round's flow", sent[false], frames/2*frameBytes)
 }

@@ -21,12 +21,10 @@ const (
 	manyMembers, sparedShare = 32, 0.01
 	// A drip keeps the pace itself, and is given frames this much faster until it has enough in hand.
 	dripHaste = 4
-	// A round that has sent nothing for this long waits for something else.
-	roundLull = 100 * time.Millisecond
+	// Parcels weigh as much as a round that fills the uplink. Putting the round first, as the older step's, stops the next step's
+	// microbatches in one stage after another, and with them all GPUs. See journal/682-one-scheduler.md.
+	parcelsWeight = 1
 )
-
-// The parcels' weight, as a part of the budget. Beside a round, the older step's bytes go first. Otherwise fetches get 30%.
-var olderParcels, newerParcels, onlyParcels = 4.0, Knob("newer", 0.06), 0.35
 
 // A Sender divides one peer's uplink among rounds, parcels and fetches. It finds the budget by itself. The conductor gives each flow of the round a
 // weight, and a ceiling for the links that the sender cannot see. Parcels have theirs from their receivers' grants.
@@ -46,9 +44,7 @@ type Sender struct {
 	proven    float64         // what the conductor has seen the uplink carry
 	ackShare  float64         // of each byte received, what acknowledging it costs the uplink
 
-	roundStep uint64 // of the round's last write
-	roundAt   time.Time
-	budgets   [6]float64 // after the last samples, the newest first
+	budgets [6]float64 // after the last samples, the newest first
 
 	clearSamples int // in a row, with no queue and no loss
 }
@@ -137,23 +133,7 @@ func (s *Sender) set(now time.Time) {
 	if s.DripRate() > 0 {
 		budget *= dripHaste
 	}
-	s.Set(now, budget, append(flows, Flow{Load: Parcels, Rate: onlyParcels * s.Budget(), Ceiling: 2 * s.Budget()}))
-}
-
-// Wrote charges a write to its flow. Its bytes were of some step, which is 0 for what is relayed.
-func (s *Sender) Wrote(now time.Time, f *Flow, step uint64, bytes int) {
-	switch {
-	case f.Load == Round:
-		s.roundStep, s.roundAt = step, now
-	case f.Load == Fetch:
-	case now.Sub(s.roundAt) > roundLull:
-		f.Rate = onlyParcels * s.Budget()
-	case step > s.roundStep:
-		f.Rate = newerParcels * s.Budget()
-	default:
-		f.Rate = olderParcels * s.Budget()
-	}
-	s.Sent(now, f, bytes)
+	s.Set(now, budget, append(flows, Flow{Load: Parcels, Rate: parcelsWeight * s.Budget(), Ceiling: 2 * budget}))
 }
 
 // DripRate is the budget if that is too low for a frame to be sent at once, or else 0.

@@ -16,7 +16,7 @@ func budgetAfterSpurts(lineRate, ceiling float64) float64 {
 	for range 40 {
 		began := now
 		for sent := 0; sent < frames; now = now.Add(10 * time.Microsecond) {
-			if f, _ := s.Next(now, func(*Flow) bool { return true }); f != nil {
+			if f, _ := s.Next(now, func(f *Flow) bool { return f.Load == Round }); f != nil {
 				s.Sent(now, f, frameBytes)
 				sent++
 			}

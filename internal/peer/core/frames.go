@@ -81,7 +81,7 @@ func (c *Core) send(now time.Time) (sent bool, wake time.Time) {
 		return false, wake
 	case flow.Load == pacing.Parcels:
 		write := c.Station.Take(now, turn, flow.WriteBytes())
-		c.Sender.Wrote(now, flow, write.Step, c.links.WriteAll(write.Hop, write.Frames))
+		c.Sender.Sent(now, flow, c.links.WriteAll(write.Hop, write.Frames))
 		c.postLetters()
 	default:
 		c.sendChunks(now, flow)
@@ -90,16 +90,11 @@ func (c *Core) send(now time.Time) (sent bool, wake time.Time) {
 }
 
 func (c *Core) sendChunks(now time.Time, flow *pacing.Flow) {
-	step := uint64(0)
-	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) {
-		f, ok := c.nextFrame(now, flow, buffer)
-		step = max(step, f.Step)
-		return f, ok
-	})
+	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) { return c.nextFrame(now, flow, buffer) })
 	if bytes == 0 {
 		return
 	}
-	c.Sender.Wrote(now, flow, step, bytes)
+	c.Sender.Sent(now, flow, bytes)
 	if flow.Load == pacing.Round {
 		c.Station.NoteSent(bytes)
 	}

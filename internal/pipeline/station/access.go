@@ -2,7 +2,6 @@ package station
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
@@ -13,8 +12,12 @@ import (
 // The station keeps no pace of its own: the peer's pacing.Sender says when a parcel may leave. This file has what the station
 // knows of the link, and the grants between neighbours.
 
-// A grant that has changed by this factor is told at once.
-var newsworthy = pacing.Knob("news", 1.15)
+const (
+	// A grant that has changed by this factor is told at once.
+	newsworthy = 1.15
+	// Nobody grants less, in bytes a second, so a lower figure is false. On so slow a line TCP must do.
+	leastGrant = 10_000
+)
 
 // Measure gives the station what the peer believes of its line.
 func (t *transport) Measure(access pacing.Access) { t.access = access }
@@ -46,28 +49,29 @@ func (t *transport) grant(passed time.Duration) {
 	}
 	t.downlink.Divide(passed, t.access.Intake, claims)
 	for _, n := range t.neighbours {
-		n.urgent = n.urgent || (n.isLinked && max(n.claim.Grant, n.told) > newsworthy*min(n.claim.Grant, n.told))
+		n.urgent = n.urgent || (n.isLinked && max(n.due(), n.told) > newsworthy*min(n.due(), n.told))
 	}
 }
 
 // rateTo is the most that may be sent to a neighbour.
 func (t *transport) rateTo(n *neighbour) float64 {
-	const leastRate = chunkBytes / 2 // so that no word of a neighbour's can leave a parcel waiting for long
-	rate := max(cmp.Or(n.granted, bandwidth.FirstGuess), leastRate)
+	rate := cmp.Or(n.granted, bandwidth.FirstGuess)
 	if limit, isLimited := t.access.PathTo(n.hop); isLimited {
-		return max(min(rate, limit), leastRate)
+		return min(rate, max(limit, leastGrant))
 	}
 	return rate
 }
 
+func (n *neighbour) due() float64 { return max(n.claim.Grant, leastGrant) }
+
 // spareLink is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
 // little, and more would make it the last of its round. The margin is for that, as the whole run waits for a round.
 func (s *Station) spareLink() float64 {
-	margin, least := pacing.Knob("spare", 1.3), 0.1
+	const margin, least = 1.3, 0.1
 	if !s.Pipeline().Overlap || s.usualRate == 0 {
 		return s.link()
 	}
-	roundS := math.Max(s.roundBytes[0], s.roundBytes[1]) / s.access.Up
+	roundS := max(s.roundBytes[0], s.roundBytes[1]) / s.access.Up
 	flowS := float64(s.Pipeline().Microbatches) / s.usualRate
 	return s.link() * max(least, 1-margin*roundS/flowS)
 }

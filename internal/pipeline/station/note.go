@@ -44,7 +44,7 @@ func (t *transport) writeNote(now time.Time, n *neighbour, requests []worker.Req
 		}
 	}
 	n.window.mark(t.notes)
-	n.told = n.claim.Grant
+	n.told = n.due()
 	note := &pb.Note{Number: t.notes, Echo: n.read, Repeats: areRepeats, Grant: float32(n.told)}
 	for _, r := range requests {
 		r.Gradients = r.Gradients[:min(len(r.Gradients), mostGradients)]
@@ -69,7 +69,7 @@ func (t *transport) readNote(now time.Time, n *neighbour, payload []byte) {
 		n.unconfirmed = slices.DeleteFunc(n.unconfirmed, func(p *sending) bool { return p.followedBy != 0 && p.followedBy <= note.Echo })
 	}
 	n.urgent, n.owesEcho = n.urgent || n.owesEcho, false
-	if pipeline.IsPositive(note.Grant) {
+	if pipeline.IsPositive(note.Grant) && note.Grant >= leastGrant {
 		n.granted = float64(note.Grant)
 	}
 	for _, request := range note.Requests[:min(len(note.Requests), mostRequests)] {

@@ -98,7 +98,7 @@ func (t *transport) Take(now time.Time, turn *Turn, aboutBytes int) Write {
 // pack fills a write with a parcel's next chunks, and charges it to the neighbour's grant.
 func (t *transport) pack(now time.Time, p *sending, aboutBytes int) Write {
 	n, rate := p.to, t.rateTo(p.to)
-	w := Write{Hop: n.hop, Step: p.Step}
+	w := Write{Hop: n.hop}
 	aboutBytes = min(aboutBytes, int(rate*burst.Seconds()))
 	f := t.frame(wire.Activation, n)
 	if p.IsGradient {

@@ -220,7 +220,10 @@ func (w *swarm) send(s *Station) {
 		s.Tick(w.now)
 	}
 	for {
-		write, _ := s.Next(w.now, func(uint64) bool { return true })
+		var write Write
+		if turn, _ := s.Next(w.now, func(uint64) bool { return true }); turn != nil {
+			write = s.Take(w.now, turn, chunkBytes)
+		}
 		for _, f := range write.Frames {
 			if f.Kind != wire.Note && f.Chunk == 0 && s != w.relay {
 				w.parcels++

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
@@ -24,7 +25,7 @@ func TestNoParcelIsSentOrComputedTwiceOnSlowLinks(t *testing.T) {
 		w := newSwarm(t, shape, 2)
 		w.latency = 900 * time.Millisecond
 		for _, n := range w.nodes {
-			n.Limit(50_000, 50_000)
+			n.Measure(pacing.Access{Up: 50_000, Down: 50_000, Intake: 50_000})
 			n.worker.KeptBytes = 0
 		}
 		w.finish()
@@ -190,7 +191,7 @@ func TestNoFalseTimingEndsAStationsWork(t *testing.T) {
 		w := newSwarm(t, line, 1)
 		w.tamper = func(_ uint64, f *wire.Frame) bool {
 			if note := (&pb.Note{}); f.Kind == wire.Note && proto.Unmarshal(f.Payload, note) == nil {
-				note.TimedRate, note.Down = float32(rate), float32(rate)
+				note.Grant = float32(rate)
 				f.Payload = testkit.Must(proto.Marshal(note))
 			}
 			return true
@@ -226,4 +227,13 @@ func FuzzStation(f *testing.F) {
 		w.isGarbled = false
 		w.finish()
 	})
+}
+
+func TestSendersKeepWithinTheirReceiversDownlink(t *testing.T) {
+	const intake = 200_000
+	w := newSwarm(t, step.Shape{Stages: 2, Microbatches: 40}, 1)
+	w.nodes[1].Measure(pacing.Access{Up: intake, Down: intake, Intake: intake})
+	if took, least := w.finish().Seconds(), 40.0*parcelBytes/intake; took < 0.9*least || took > 1.3*least {
+		t.Errorf("the step takes %.1f s, and the downlink needs %.1f", took, least)
+	}
 }

@@ -92,9 +92,7 @@ func wireBytes(f wire.Frame) int { return len(f.Payload) + 110 }
 
 // A Write is some frames for one connection. Their payloads never change.
 type Write struct {
-	Hop uint64
-	// Step is that of the parcel, or 0 for what is relayed.
-	Step   uint64
+	Hop    uint64
 	Frames []wire.Frame
 	bytes  int
 }
