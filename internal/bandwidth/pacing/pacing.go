@@ -78,13 +78,13 @@ func (p *Pacer) Set(now time.Time, budget float64, flows []Flow) {
 	for _, f := range p.flows {
 		old[key{f.To, f.Load}] = f
 	}
-	p.readyAt, p.budget = rescale(now, p.readyAt, p.budget/budget), budget
+	p.readyAt, p.budget = Rescale(now, p.readyAt, p.budget/budget), budget
 	p.flows = slices.Grow(p.flows[:0], len(flows))
 	for _, f := range flows {
 		f.turn = p.turn
 		if was := old[key{f.To, f.Load}]; was != nil {
 			f.turn = p.turn + (was.turn-p.turn)*min(1, was.Rate/f.Rate)
-			f.readyAt = rescale(now, was.readyAt, was.Ceiling/f.Ceiling)
+			f.readyAt = Rescale(now, was.readyAt, was.Ceiling/f.Ceiling)
 		}
 		p.flows = append(p.flows, &f)
 	}
@@ -99,8 +99,8 @@ func (p *Pacer) Begin(now time.Time, frameBytes int) {
 	}
 }
 
-// rescale changes a wait that was worked out at another rate.
-func rescale(now, until time.Time, factor float64) time.Time {
+// Rescale changes a wait that was worked out at another rate.
+func Rescale(now, until time.Time, factor float64) time.Time {
 	if !until.After(now) {
 		return until
 	}

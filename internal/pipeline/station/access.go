@@ -62,7 +62,23 @@ func (t *transport) rateTo(n *neighbour) float64 {
 	return rate
 }
 
-func (n *neighbour) due() float64 { return max(n.claim.Grant, leastGrant) }
+// due is the grant to tell a neighbour, or 0 until the downlink has been divided.
+func (n *neighbour) due() float64 {
+	if n.claim.Grant == 0 {
+		return 0
+	}
+	return max(n.claim.Grant, leastGrant)
+}
+
+// heed takes a neighbour's grant. A wait that was worked out at a lower one ends sooner.
+func (t *transport) heed(now time.Time, n *neighbour, grant float32) {
+	if !pipeline.IsPositive(grant) || grant < leastGrant {
+		return
+	}
+	was := t.rateTo(n)
+	n.granted = float64(grant)
+	n.readyAt = pacing.Rescale(now, n.readyAt, was/t.rateTo(n))
+}
 
 // spareLink is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
 // little, and more would make it the last of its round. The margin is for that, as the whole run waits for a round.

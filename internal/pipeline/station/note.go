@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/step/message"
 	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
@@ -69,9 +68,7 @@ func (t *transport) readNote(now time.Time, n *neighbour, payload []byte) {
 		n.unconfirmed = slices.DeleteFunc(n.unconfirmed, func(p *sending) bool { return p.followedBy != 0 && p.followedBy <= note.Echo })
 	}
 	n.urgent, n.owesEcho = n.urgent || n.owesEcho, false
-	if pipeline.IsPositive(note.Grant) && note.Grant >= leastGrant {
-		n.granted = float64(note.Grant)
-	}
+	t.heed(now, n, note.Grant)
 	for _, request := range note.Requests[:min(len(note.Requests), mostRequests)] {
 		if request.Version <= t.version+mostEntriesAhead {
 			t.takeRequest(n, message.ToRequest(request, n.Peer, t.self.Peer, mostWidth), note.Repeats)
