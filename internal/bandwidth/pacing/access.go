@@ -34,6 +34,9 @@ func (s *Sender) Access(e *pb.Estimate) Access {
 		if !wasFull { // a low figure may only mean that little has been sent
 			return max(bandwidth.FirstGuess, positive(rate))
 		}
+		if rate < best/2 { // that is no dip
+			return positive(rate)
+		}
 		return max(positive(rate), min(dip*positive(rate), usual*positive(best)))
 	}
 	a := Access{Up: believe(e.GetUp(), e.GetBestUp(), e.GetUpFilled()), Down: believe(e.GetDown(), e.GetBestDown(), e.GetDownFilled()), Paths: e.GetPaths()}

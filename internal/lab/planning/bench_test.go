@@ -46,7 +46,7 @@ func BenchmarkPlaceRealJob(b *testing.B) { benchmarkPlace(b, realJob()) }
 func BenchmarkReplan640(b *testing.B)     { benchmarkReplan(b, cities(b, 640)) }
 func BenchmarkReplanRealJob(b *testing.B) { benchmarkReplan(b, realJob()) }
 
-// benchmarkPlace times a plan with its matchings, each from another seed.
+// benchmarkPlace times a plan with its prediction, each from another seed.
 func benchmarkPlace(b *testing.B, p *Problem) {
 	var seed uint64
 	var slowestS, stepS float64

@@ -15,8 +15,8 @@ import (
 const (
 	// A grant that has changed by this factor is told at once.
 	newsworthy = 1.15
-	// Nobody grants less, in bytes a second, so a lower figure is false. On so slow a line TCP must do.
-	leastGrant = 10_000
+	// Nobody grants less, in bytes a second, so a lower figure is false.
+	leastGrant = 250
 )
 
 // Measure gives the station what the peer believes of its line.
