@@ -315,3 +315,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Why volunteers fail](721-why-volunteers-fail.md)
 - [A growing batch](722-a-growing-batch.md)
 - [A stage that repairs](661-a-stage-that-repairs.md)
+- [A quick start](680-a-quick-start.md)
+- [Placing for runs of microbatches](681-placing-for-runs.md)
+- [One scheduler for an uplink, and grants for a downlink](682-one-scheduler.md)
