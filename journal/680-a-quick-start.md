@@ -10,7 +10,15 @@ The ledger and the joining take 11 s, and links show their rates within 4 to 6. 
 - **A sender's word that its uplink was full lets it rest.** [186](186-the-real-jobs-bottlenecks.md) added the second plan because the first kept 35 to 45 at work. I took that for noise in the rates, but with 25% of noise the planner still chose the right 32 in six seeds of six.
   The cause was one or two lines of 100 Mbit/s that the estimator had never found full. Such a line may not rest, the step then waits for it anyway, and so its whole kind is put to work: 16 s were predicted in place of 12.
 
-FIGURES
+`real-job-160` ran three steps with no faults and states of 20 MB, in turn, on a machine of 32 cores that ran nothing else. The second build also has [681](681-placing-for-runs.md) and [682](682-one-scheduler.md), which hardly touch the time until peers are ready.
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| All peers are ready | 50.1, 49.0, 41.0 | 26.3, 24.5, 23.7 |
+| The first commit | 77.0, 71.9, 63.1 | 50.7, 47.5, 48.5 |
+| Peers at work | 32, 31, 32 | 31, 32, 32 |
+
+**The bar of 45 s is missed by 3 to 6 s.** The first step takes 21 s by itself, as it fills an empty pipeline on cold connections, beside the second. Nothing was run with 640.
 
 ## What lost: sounding each uplink
 

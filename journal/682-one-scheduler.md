@@ -31,6 +31,8 @@ Ten more runs, in the first minutes of that machine, had 10.7 to 14.0 s whatever
 Parcels now have half beside a round, and overbooking fades as a downlink fills. Those two values came after the table.
 
 The median worker believed in 95% of its line, where it had 89%. The worst still had 57 to 84%.
+In [the three runs of `real-job-160`](680-a-quick-start.md), with the final values, the second and third steps took 12.8, 10.8 and 11.4 s in the mean, against 13.0, 13.4 and 10.5. That is too few steps to show a gain.
+3.1 to 3.8% of the packets were sent again, against 4.2 to 5.2%.
 Sixteen peers on lines of 3 to 10 Mbit/s, rough or behind NAT, took 6.9 s a step against 7.3, in one run each.
 
 ## Wrong guesses, and what is left
@@ -40,3 +42,4 @@ Sixteen peers on lines of 3 to 10 Mbit/s, rough or behind NAT, took 6.9 s a step
 - **The bar of 9 s is missed.** Uplinks are 65 to 74% busy. The longest queues are in front of pairs of fast lines that are far apart, and on a line that is believed slower than it is.
 - **A line with a light load is still not probed.** The budget grows only after half a second of backlog. Filler would mend that.
 - Four runs with the real coders on one machine starved each other, at 17 to 21 s a step with either scheduler. Such a run needs eight cores.
+- A first floor of 10 kB/s on grants made the simulator's trickle of a downlink cost 3.1 times a calm step. With 250 bytes a second it is 2.8, as before.

@@ -21,7 +21,7 @@ and 610022117 (the judge takes a large state's interval for a small one's);
 
 With [the new step](../670-judging-the-new-step.md), no retake of 40 or more shows three that had pipelines, and `TestPipelinesThatOnceStoodStillGoOn` has them.
 In `states --target` 950002952 no microbatch counted beside a forger, and in `states` 960000652 and `overlap` 76000025 the microbatches went on past their limit. Those were the dealer's, which is gone.
-In `states --target` 706006308 a forger claimed the step of a lost result, and no rollback came in 90 s (K73). That cause was not touched.
+In `states --target` 706006308 a forger claimed the step of a lost result, and no rollback came in 90 s (K73). That cause was not touched, and shows again since [the placement changed](../681-placing-for-runs.md).
 
 Two more were traced at their old commits:
 
@@ -30,4 +30,4 @@ Two more were traced at their old commits:
 
 The table's seeds replay on `009f696a`, and have [since moved](../520-one-core-for-the-peer.md#seeds). No retake that was tried shows 970004130, so it has no test. `custody --target` 960005518 was [the judge's error](../604-reading-the-changed-tests.md#the-archive-that-seemed-to-delete-a-state), which is mended.
 
-**Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep` and each case of `TestOtherSeedsWithStates` are expected to fail.
+**Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep`, `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` and each case of `TestOtherSeedsWithStates` are expected to fail.
