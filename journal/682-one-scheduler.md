@@ -42,4 +42,5 @@ Sixteen peers on lines of 3 to 10 Mbit/s, rough or behind NAT, took 6.9 s a step
 - **The bar of 9 s is missed.** Uplinks are 65 to 74% busy. The longest queues are in front of pairs of fast lines that are far apart, and on a line that is believed slower than it is.
 - **A line with a light load is still not probed.** The budget grows only after half a second of backlog. Filler would mend that.
 - Four runs with the real coders on one machine starved each other, at 17 to 21 s a step with either scheduler. Such a run needs eight cores.
-- A first floor of 10 kB/s on grants made the simulator's trickle of a downlink cost 3.1 times a calm step. With 250 bytes a second it is 2.8, as before.
+- **The simulator's trickle of a downlink** cost 2.8 times a calm step. With a floor of 10 kB/s on grants it cost 3.1, and with one of 250 bytes a second 2.8 again. Then it got a sound neighbour fenced, whose outbox was full of parcels that waited for grants.
+  Those now count as their receiver's queue, and a grant is told at once only to a sender that is near it. With both, it costs 1.34, which is that volunteer's share. They came after all the timings above.

@@ -12,4 +12,4 @@
 
 **Test.** `TestAWorkerOnATrickleOfADownlinkCostsLittleMoreThanItsShare`.
 
-**Cost.** Such steps still take 2.8 times as long as calm ones.
+**Cost.** Such steps take 1.3 times as long as calm ones, since [receivers grant rates](../682-one-scheduler.md).

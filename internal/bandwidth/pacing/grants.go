@@ -48,6 +48,12 @@ type Claim struct {
 // Use takes some bytes of a step's parcel.
 func (c *Claim) Use(step uint64, bytes int) { c.step, c.use.bytes = step, c.use.bytes+bytes }
 
+// IsHeldBackIn reports whether the sender has lately used most of its grant, for a step's parcels.
+func (c *Claim) IsHeldBackIn(step uint64) bool { return c.step == step && c.use.rate > c.Grant/2 }
+
+// IsNear reports whether the sender uses enough of some rate for that to matter to it.
+func (c *Claim) IsNear(rate float64) bool { return c.use.rate > rate/8 }
+
 // A Downlink is one receiver's.
 type Downlink struct{ others gauge }
 

@@ -13,7 +13,7 @@ import (
 // knows of the link, and the grants between neighbours.
 
 const (
-	// A grant that has changed by this factor is told at once.
+	// A grant that has changed by this factor is told at once, if its sender is near it. Notes take their part of a slow line too.
 	newsworthy = 1.15
 	// Nobody grants less, in bytes a second, so a lower figure is false.
 	leastGrant = 250
@@ -49,7 +49,8 @@ func (t *transport) grant(passed time.Duration) {
 	}
 	t.downlink.Divide(passed, t.access.Intake, claims)
 	for _, n := range t.neighbours {
-		n.urgent = n.urgent || (n.isLinked && max(n.due(), n.told) > newsworthy*min(n.due(), n.told))
+		lower, higher := min(n.due(), n.told), max(n.due(), n.told)
+		n.urgent = n.urgent || (n.isLinked && higher > newsworthy*lower && n.claim.IsNear(lower))
 	}
 }
 

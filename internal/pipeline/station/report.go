@@ -16,7 +16,7 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 	s.excusePause(now)
 	account := s.worker.Report()
 	for i := range account.Steps {
-		account.Steps[i].Queued += s.queued(account.Steps[i].Key)
+		account.Steps[i].Queued += s.queued(now, account.Steps[i].Key)
 	}
 	report := message.FromReport(account)
 	for i, a := range account.Steps {

@@ -172,14 +172,17 @@ func (t *transport) postAs(now time.Time, areRepeats bool) {
 	}
 }
 
-// queued counts the parcels of a step that wait for this peer's link, either way.
-func (t *transport) queued(key step.Key) (count int) {
+// queued counts the parcels of a step that wait for this peer's link, either way. One that waits for a grant is its receiver's.
+func (t *transport) queued(now time.Time, key step.Key) (count int) {
 	for _, p := range t.outbox {
-		if p.Key == key {
+		if p.Key == key && !p.to.readyAt.After(now) {
 			count++
 		}
 	}
 	for _, n := range t.neighbours {
+		if n.isLinked && n.claim.IsHeldBackIn(key.Step) {
+			count++
+		}
 		for slot := range n.arriving {
 			if slot.Entry == key.Entry && n.unheard < heartbeatEvery {
 				count++

@@ -237,3 +237,21 @@ func TestSendersKeepWithinTheirReceiversDownlink(t *testing.T) {
 		t.Errorf("the step takes %.1f s, and the downlink needs %.1f", took, least)
 	}
 }
+
+func TestAParcelThatWaitsForAGrantIsNotHeldAgainstItsSender(t *testing.T) {
+	const intake = 20_000
+	w := newSwarm(t, step.Shape{Stages: 2, Microbatches: 40}, 1)
+	sender, receiver := w.nodes[0], w.nodes[1]
+	receiver.Measure(pacing.Access{Up: 1e6, Down: intake, Intake: intake})
+	w.run(5 * time.Second)
+	key := w.queue.Open()[0].Key()
+	const looks = 20
+	var here, there int
+	for range looks {
+		w.run(TickEvery)
+		here, there = here+min(1, sender.queued(w.now, key)), there+min(1, receiver.queued(w.now, key))
+	}
+	if len(sender.outbox) == 0 || here > 0 || there < looks/2 {
+		t.Errorf("with %d parcels waiting, the sender has a queue at %d of %d looks, and the receiver at %d", len(sender.outbox), here, looks, there)
+	}
+}
