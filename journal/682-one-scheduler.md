@@ -33,7 +33,7 @@ Parcels now have half beside a round, and overbooking fades as a downlink fills.
 The median worker believed in 95% of its line, where it had 89%. The worst still had 57 to 84%.
 In [the three runs of `real-job-160`](680-a-quick-start.md), with the final values, the second and third steps took 12.8, 10.8 and 11.4 s in the mean, against 13.0, 13.4 and 10.5. That is too few steps to show a gain.
 3.1 to 3.8% of the packets were sent again, against 4.2 to 5.2%.
-Sixteen peers on lines of 3 to 10 Mbit/s, rough or behind NAT, took 6.9 s a step against 7.3, in one run each.
+Sixteen peers on lines of 3 to 10 Mbit/s, rough or behind NAT, took 6.9 and 7.3 s a step, against 7.3 in one run with two pacers. So rough lines gain nothing that was measured.
 
 ## Wrong guesses, and what is left
 
