@@ -22,7 +22,7 @@ The ledger and the joining take 11 s, and links show their rates within 4 to 6. 
 
 ## What lost: sounding each uplink
 
-`SOUNDING` drops the round's pattern. Each sender fills its uplink through up to 16 partners, and falls silent once its limit has stood for 1.5 s. Among 40 peers that read 84 to 101% of every fast line within 4 s.
+`c52a4d8d` drops the round's pattern. Each sender fills its uplink through up to 16 partners, and falls silent once its limit has stood for 1.5 s. Among 40 peers that read 84 to 101% of every fast line within 4 s.
 
 On a quiet machine, three runs of 160 were ready after 21.0, 23.9 and 23.8 s, against 49.4, 52.0 and 51.5. But **each had fast lines that read 9 to 23%**, where the round's pattern had none under 65.
 Unknown downlinks are offered twice what they have shown, so all of a sender's partners overflow at once. A far sender then loses packets on every flow, and takes that for a policer on its own line.

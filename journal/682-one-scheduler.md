@@ -15,7 +15,7 @@ Fixed shares by the deal's cells were not built. They need no messages, but a pa
 ## Measurements
 
 The swarm is `real-job-32` at half its sizes and rates, with uncoded bytes in place of both coders, packets of 4,000 bytes, and the best known placement. Its links need about 7.2 s a step.
-A figure is the mean of four steps of one run. Five runs shared a machine of 32 cores, which they kept three quarters busy, so **differences under 0.5 s mean nothing**. The code is `TRIALS`.
+A figure is the mean of four steps of one run. Five runs shared a machine of 32 cores, which they kept three quarters busy, so **differences under 0.5 s mean nothing**. The code is `4779554b`.
 
 | | Step, s | Sent again | The slowest round, s |
 | --- | --- | --- | --- |
