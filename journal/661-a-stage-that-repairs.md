@@ -66,5 +66,5 @@ After 150 steps the loss is on a plateau, and shows nothing. After 500, repairs 
 That includes having fewer replicas, as the lost trainer misses the next step too. Ordinary churn repairs far less, which was not measured.
 
 **Not repaired:** with overlap, a trainer that has given its sum up has only the newer base, and may not take the step's cells again. If its stage has no other kind, the step aborts.
-One step of these runs aborted, and only after its deadline of two minutes. Its logs were gone, but a run with more losses stalled alike: a worker that is dealt cells, and then comes with the newer base, is not told to shed them while its stage has no other taker.
-To let the newer base serve would end both, as true weights are as good as a guess.
+One step of these runs aborted, and only after its deadline of two minutes. Its logs were gone, but a run with more losses stalled alike: a worker that is dealt cells, and then comes with the newer base, was not told to shed them while its stage had no other taker.
+It now is, so the step aborts at once. Two such runs, which had stalled at steps 18 and 188, then had no stall and one abort in 970 steps. To let the newer base serve would end that abort too, as true weights are as good as a guess.

@@ -207,7 +207,13 @@ func (s *Step) sheds(roster [][]Candidate) map[int]int {
 	sheds, takers, leftS := map[int]int{}, make([][]taker, s.Stages), make([]float64, s.Stages)
 	shareS := 0.0
 	for stage := range takers {
-		if takers[stage] = s.takers(roster[stage], nil); len(takers[stage]) == 0 {
+		takers[stage] = s.takers(roster[stage], nil)
+		for _, candidate := range roster[stage] {
+			if seat := s.seatOf(candidate.Worker); seat != nil && !candidate.works() && (candidate.OnlyWaits || len(takers[stage]) > 0) {
+				sheds[seat.Number] = seat.left()
+			}
+		}
+		if len(takers[stage]) == 0 {
 			continue
 		}
 		var rate, left float64
@@ -215,11 +221,6 @@ func (s *Step) sheds(roster [][]Candidate) map[int]int {
 			rate, left = rate+t.Rate, left+float64(t.left)
 		}
 		shareS, leftS[stage] = max(shareS, float64(s.Width(stage))/rate), left/rate
-		for _, candidate := range roster[stage] {
-			if seat := s.seatOf(candidate.Worker); seat != nil && !candidate.works() {
-				sheds[seat.Number] = seat.left()
-			}
-		}
 	}
 	endsInS := slices.Max(leftS)
 	for stage := range takers {

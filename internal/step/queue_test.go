@@ -20,6 +20,7 @@ type bench struct {
 	ledger               []Entry
 	ended                []*Step
 	isForsaken, isHalted bool
+	isTooLate            bool   // all of stage 0
 	reserve              uint64 // 1 more than its number
 }
 
@@ -42,7 +43,8 @@ func (b *bench) Roster(Key) [][]Candidate {
 	roster := make([][]Candidate, 2)
 	for peer := range uint64(4) {
 		if rate, isThere := b.rates[peer]; isThere {
-			roster[peer/2] = append(roster[peer/2], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve})
+			waits := b.isTooLate && peer < 2
+			roster[peer/2] = append(roster[peer/2], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve, IsExcused: waits, OnlyWaits: waits})
 		}
 	}
 	return roster
@@ -369,6 +371,17 @@ func TestAWorkerWithNoRateShedsAllIfAnotherCanTakeIt(t *testing.T) {
 	if !areEqual(b.assignment(0).Shed, span(10, 50)) || !isEmpty(b.assignment(2).Shed) {
 		t.Fatal(b.assignment(0).Shed, b.assignment(2).Shed)
 	}
+}
+
+func TestAStageWhoseWorkersAllComeTooLateEndsTheStepAtOnce(t *testing.T) {
+	b := newBench(t, 1)
+	b.isTooLate = true
+	b.tick()
+	for peer := range uint64(2) {
+		b.say(peer, Account{Yielded: b.assignment(peer).Shed})
+	}
+	b.tick()
+	b.wantAbort(NoWorker, "no worker left")
 }
 
 func TestADealFollowsRatesAndLags(t *testing.T) {

@@ -30,6 +30,8 @@ type Candidate struct {
 	Rate float64
 	// IsExcused says the same for the whole step, so nobody waits: it rests, leaves, or will not have the step's base state.
 	IsExcused bool
+	// OnlyWaits says of an excused one that nothing can change that. It sheds what it has even if nobody else can take it, which ends the step.
+	OnlyWaits bool
 	// IsReserve says that it is given cells only if the stage has nobody else who is fit for them.
 	IsReserve bool
 }

@@ -135,7 +135,7 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 	candidates, leastProbation := make([]step.Candidate, len(line)), math.MaxInt
 	for i, p := range line {
 		stint := c.Stints[p.Peer]
-		candidates[i] = step.Candidate{Worker: p.Worker, IsExcused: c.isExcused(p)}
+		candidates[i] = step.Candidate{Worker: p.Worker, IsExcused: c.isExcused(p), OnlyWaits: stint.waits}
 		if stint.serves {
 			p.noteArrival(p.Incarnation, c.stage, c.key.Step, isLate)
 		}
