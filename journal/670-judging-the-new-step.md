@@ -36,4 +36,49 @@ Its tests are ported, with the same limits, onto three stages of four. The figur
 | An uplink 4, or 10, times slower | 1.18, 1.65 | 1.36, 1.49 |
 | No memory, NaNs, or calls all inputs bad | 1.27 to 1.29 | 1.20 |
 | A cut from two neighbours | 1.37 | 1.93 |
-| A downlink 50 times slower | [3.17](bugs/a-slow-downlink-holds-a-pipeline-up.md) | 1.31 |
+| A downlink 50 times slower | [3.17, and later 1.34](bugs/a-slow-downlink-holds-a-pipeline-up.md) | 1.31 |
+
+## The sweep
+
+The same 1,900 seeds from 6700000 ran on `825b2425` and on `fa882e51`, with `--ahead`: 1,000 of `training`, 500 of `ring`, 300 of `hangs` and 100 of `exodus`. These are the steps of their pipelines.
+The stories are cruel: many stages have one worker, whole stages hang, and in three seeds of eight some scripts hand in only once.
+
+| | Dealer | New step |
+| --- | --- | --- |
+| Committed | 18,058 | 19,961 |
+| Aborted | 2,001 (10.0%) | 979 (4.7%) |
+| The stages counted different microbatches, or too few | 559 | 0 |
+| No microbatch counted, or too many peers were dropped | 998 | |
+| `no worker` | | 437 |
+| `overdue` | | 53 |
+| `refused twice` | | 2 |
+| `tainted`: a worker had other weights | 195 | 218 |
+| `cancelled`, mostly to make way for a plan | 117 | 202 |
+| `round failed`, as for want of a second disk | 132 | 67 |
+| Seeds that fail | 4 | 43, and 32 after the fixes below |
+
+The dealer's aborts are sorted by their words. **More seeds fail than did**: 25 of the 32 are of `hangs`, and [all are listed or described](bugs/a-stage-of-hung-trainers-holds-a-step-up.md). None has a wrong result or state.
+
+The story `churn` kills, freezes and restarts workers while each stage keeps most, and allows no abort and no lost microbatch. CHURN
+
+The sweeps found these, which are mended:
+
+| Seed | What happened | Cure |
+| --- | --- | --- |
+| `ring --noise --large` 7037 | Scripts that repeat no pass failed one another 53 times in one step, as each was seated again | No seat after three failures |
+| `ties --noise --ahead` 3298 | A stage's only trainer waited for a step's end, on the state from before an abort, and the step for it | Such a wait is heard |
+| `hangs --ahead` 6700020, 6700175 | A step that could not open waited for ever for hung trainers, while a plan with new ones began at the next | It is cancelled after a deadline |
+| `training --ahead` 6700449 | The judge took tasks that overtook their schedule for a mix of plans | It holds them to the ledger's plan |
+| `ring --ahead` 6700227 | The judge panicked, as it did with the dealer | |
+
+Eleven bugs are planted in the new shells, and `churn` catches each. The lab's checker finds nine lies that are planted in the record of a repair.
+
+## The audit
+
+Twelve swarms with pipelines ran once each, on a machine with a load of 100 to 300, and `drafts-guests` beside them. Only `archive` failed, and that was the audit's error:
+an archive that has lost its disk has a new key, and `status` now warns of the old one. The trial now allows that one warning, and passes.
+
+## Naming a frozen trainer
+
+The lab's `freeze` stops a trainer's work and not its heartbeat, as a hung GPU does. With eight real peers, steps of 3.5 s and a deadline of 60 s, the page named two such trainers after 8.3 s and 14.2 s.
+So ten seconds are not always kept: a peer is named when it is fenced, and one that beats is fenced only by the pace of its step.
