@@ -59,7 +59,8 @@ The stories are cruel: many stages have one worker, whole stages hang, and in th
 
 The dealer's aborts are sorted by their words. **More seeds fail than did**: 25 of the 32 are of `hangs`, and [all are listed or described](bugs/a-stage-of-hung-trainers-holds-a-step-up.md). None has a wrong result or state.
 
-The story `churn` kills, freezes and restarts workers while each stage keeps most, and allows no abort and no lost microbatch. CHURN
+The story `churn` kills, freezes and restarts workers while each stage keeps most, and allows no abort and no lost microbatch.
+On `8ca6a3af`, 893 seeds from 6710000 committed 24,009 steps, 2,990 of them after a repair, and aborted one. Two seeds fail, as a sound worker is fenced.
 
 The sweeps found these, which are mended:
 

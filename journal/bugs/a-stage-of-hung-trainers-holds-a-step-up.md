@@ -5,7 +5,7 @@
 **Found by** [the sweep of the new step](../670-judging-the-new-step.md#the-sweep).
 
 **How it shows.** The simulator allows 30 s for a step's microbatches. With `hangs --ahead` from seed 6700000, 31 seeds of 300 failed, where none did on `825b2425`.
-Most of them passed that limit. No result is wrong, and the step ends as `overdue` or `no worker`, or goes on when a trainer wakes.
+25 still do, nearly all by passing that limit. No result is wrong, and the step ends as `overdue` or `no worker`, or goes on when a trainer wakes.
 
 **Cause.** A hung trainer that still says that it is alive is fenced only if another can take its cells. Otherwise the step has its patience: 20 s, or three times its own length, anew after each repair.
 The dealer gave it a deadline. Most of the seeds have steps of 80 microbatches, which take 17 s: 6700003 and 6700057 are two. 6700060 has short ones.
@@ -22,3 +22,4 @@ These seeds of the same sweeps fail otherwise, and have no test:
 | `ring --ahead` 6700185, 6700475, `ties --noise --ahead` 3067 | Too little progress after the faults. In the last two, steps of 80 microbatches commit, but take 17 to 25 s. |
 | `training --ahead` 6700916 | A production round waits 12 s for a peer whose disk is full. |
 | `ring --ahead` 6700188 | A peer is out to catch up amid mere hiccups. |
+| `churn` 6710262, 6710512, on `8ca6a3af` | A sound worker is fenced for a failure. |
