@@ -58,3 +58,25 @@ A key that is always bad thus costs one repair in 17 steps. The bench is in the 
 Every death cost 3 s before its repair began, and a late one 10 s in all, as the repairers upload again. The conductor already learns how many silences turn out to be deaths.
 Where that is over 85%, and the peer has had no hiccup lately, 1.1 s of silence is now enough for a fence. A calm run starts at 80%, so there a hiccup of 2 s is still free.
 I reckoned that a wrong guess costs about twice what a right one saves, which would break even at 70%.
+
+## Measured
+
+Real processes on `8bffccb8`, one run for each seed. Six ran at once on 32 cores, which were two thirds busy. Under 1% of the packets were late, but for 5% in one run of `polite-12`. No step of a finished run aborted.
+
+| | Seeds | Wanted | Measured |
+| --- | --- | --- | --- |
+| `worst-moments-48`: the longest gap | 2, 3 | 20 s | 19.3, 18.3 s, with 1% redone and all working. A third run was cut off after 30 of 36 steps. |
+| `churn-42`: goodput over 38 steps | 1, 2, 5 | 75% over 60 | 78%, 76%, and **about 63%** by the times of 35 steps, as that run was cut off unjudged |
+| `polite-12`: the longest gap | 1, 2, 3 | Twice a calm step | 10.7, 10.4, 10.3 s, where the median step takes 7.4, 6.8 and 7.5 |
+| `one-slow-computer`: the same | 1, 2, 3 | Twice | 3.0, 3.0, 3.1 s, where steps take 3.0 |
+
+On a loaded machine, with earlier builds, seed 5 of `churn-42` had 72% over 30 steps. Its calm step took 12.3 s there, and 13.2 s on `009f696a`.
+Its worst steps follow plans that idle or move peers amid the deaths: a moved peer misses a step, and one stage was down to three workers. Quicker noticing was not measured by itself.
+
+In two runs of `one-slow-computer` the judge found that the slow peer never got step 1's result. It is a member of weight 0 there, by the conductor's word, while its trainer is busy. That was not traced.
+
+## What is left
+
+- A replica with wrong weights always taints its step, even if the others' requests show that before any task. Clearing a sketch only beside a second one would spare that abort.
+- A peer that only the leader cannot hear is fenced after 8 s, though its round drops it after 3.
+- In a stage of two, a worker whose link falls sheds nothing until the other has finished.
