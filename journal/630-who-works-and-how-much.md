@@ -73,7 +73,7 @@ Real processes on `8bffccb8`, one run for each seed. Six ran at once on 32 cores
 On a loaded machine, with earlier builds, seed 5 of `churn-42` had 72% over 30 steps. Its calm step took 12.3 s there, and 13.2 s on `009f696a`.
 Its worst steps follow plans that idle or move peers amid the deaths: a moved peer misses a step, and one stage was down to three workers. Quicker noticing was not measured by itself.
 
-In two runs of `one-slow-computer` the judge found that the slow peer never got step 1's result. It is a member of weight 0 there, by the conductor's word, while its trainer is busy. That was not traced.
+In two runs of `one-slow-computer` the judge found that the slow peer never got step 1's result. It is a member of weight 0 there, by the conductor's word, and its trainer has no reply for that step. Either such a seat should be no member, or the judge should not want a result for it. That is open.
 
 ## What is left
 
