@@ -63,7 +63,7 @@ func (r *Record) harms() []string {
 	}
 	harm, what := r.lastPlan.Controls.Harm, "loss"
 	if harm.AstrayStage != nil {
-		return []string{fmt.Sprintf("The run is paused: two machines have replayed stage %d, and found that step %d was computed on wrong weights, as later ones may have been. "+
+		return []string{fmt.Sprintf("The run is paused: two machines have replayed stage %d, and found that step %d was computed on wrong weights, as later ones may have been, and earlier ones that its member made alone. "+
 			"Their gradients are in the model. Put out that step's member, which `swarmweave receipts` names, with `swarmweave revoke`. Then %s, or keep those steps, and run `swarmweave resume`.",
 			*harm.AstrayStage, harm.GoodStep+1, r.wayBackTo(harm.GoodStep))}
 	}
