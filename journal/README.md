@@ -318,3 +318,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A quick start](680-a-quick-start.md)
 - [Placing for runs of microbatches](681-placing-for-runs.md)
 - [One scheduler for an uplink, and grants for a downlink](682-one-scheduler.md)
+- [The storms of the new step](710-the-storms-of-the-new-step.md)

@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [The pause for wrong weights can name too late a step, or not come](a-pause-names-too-late-a-step.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
@@ -33,6 +34,9 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
 - [In a stage of two, the guard can abort a step and blame an honest owner](an-honest-owner-is-blamed-for-an-abort.md)
+- [One replica's wrong update aborts a pipeline's step](one-wrong-update-aborts-a-pipelines-step.md)
+- [In a pipeline's stage of two, one collapsed uplink can abort a step](a-trickle-of-an-uplink-aborts-a-stage-of-two.md)
+- [An edition waits for a stage of one, though other stages have peers to spare](no-peer-moves-to-a-stage-of-one-at-a-halt.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
