@@ -319,3 +319,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Placing for runs of microbatches](681-placing-for-runs.md)
 - [One scheduler for an uplink, and grants for a downlink](682-one-scheduler.md)
 - [The storms of the new step](710-the-storms-of-the-new-step.md)
+- [A corpus that takes days](627-a-corpus-that-takes-days.md)
+- [Taking the GPU back](628-taking-it-back.md)

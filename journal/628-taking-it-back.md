@@ -1,0 +1,20 @@
+# Taking the GPU back
+
+**Problem.** A volunteer could only be stopped. It then finished its step, and gave its script 30 s to end.
+
+**The rule.** A pause is a third reason to rest, beside the hours and the cap, and is a file in the peer's folder. The trainer has 2.5 s to hand in what it has, and one more to end. Then all its processes are killed.
+[The step is repaired](530-the-new-step.md) as after any death. The peer leaves in its own time, so it still hands over what only it has.
+
+**Games.** `nvidia-smi pmon` gives each process's share of a GPU. Two samples running with a quarter or more, by one that no volunteer has started, recall the machine until two minutes after the last.
+The GPU's total use would not do, as the trainer fills that. A process that `/proc` does not show is left alone: in a container that is the trainer itself, which would yield to itself for ever.
+
+The layout of that table is from public logs. **No game and no real driver was tried**, and the quarter is a guess.
+
+## Measured
+
+RESULT
+
+## Not built
+
+The trainer saves nothing at a pause. It comes back from the newest checkpoint on its disk, and the results since. Where the state is large only some members have one, and the others fetch it.
+In the real job, five minutes' results weigh about as much as a state.
