@@ -9,7 +9,15 @@ The tokenizer's own threads were not enough, as every token then passed through 
 
 `scripts/shard_speed.py`, on 16 cores of a quiet EPYC, with SmolLM2's tokenizer and Python's library as the text. "Alone" is its quickest call, `encode_batch_fast`, on text in memory.
 
-TABLE
+| Millions of tokens a second | 100 MB | 1 GB |
+| --- | --- | --- |
+| The tokenizer alone | 7 to 12 | |
+| `825b2425`, with about 11 s to start | 0.8 to 1.1 | |
+| `244e0308`, from JSON lines | 1.1 to 1.8 | 4.5 and 5.5 |
+| The same, from Parquet | | 4.8 |
+
+On 1 GB that is **51 to 59%** of the tokenizer alone, or about 67% without the start. The aim is 80%. A later change to the tokenizer's quickest call saves about 5%, and is not in the table.
+Ten times the text left the memory at 1.21 GB from JSON lines, and took it from 1.31 to 1.54 GB from Parquet.
 
 ## Going on
 
