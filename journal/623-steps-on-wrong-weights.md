@@ -29,4 +29,11 @@ It no longer goes unnoticed, nor does the run go on from there by itself.
 
 In the simulator, one of 160 production seeds paused, and its judge found that step's sketch unlike the true state's.
 
-**Tests.** `TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer` goes on to the pause, the rewind and a newcomer's weights. `TestItTakesTwoMachinesToFindStepsAstray`.
+## Every step of a replay
+
+A peer can compare only the sketches that its trainer shows, and the PyTorch wrappers showed none in a replay but those of their saves. In [the storms](710-the-storms-of-the-new-step.md) (`state` 72009), steps 48 to 90 were wrong, and `status` named step 83.
+The wrappers now send a sketch with each `catch_up`, and the manual asks that of other clients. It is the one that the next hand-in needs, so it costs only in a replay.
+
+If the two machines had left by then, no plan came to say that the run was paused, and `status` called it finished. The finding now comes with the leader's glance.
+
+**Tests.** `test_a_replay_finds_the_first_step_that_a_lone_member_made_on_wrong_weights`. `TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer` goes on to the pause, the rewind and a newcomer's weights. `TestItTakesTwoMachinesToFindStepsAstray`.

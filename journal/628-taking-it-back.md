@@ -12,7 +12,7 @@ The layout of that table is from public logs. **No game and no real driver was t
 
 ## Measured
 
-RESULT
+`scripts/pauses.py --volunteers 12`, once, on a loaded machine: four of twelve PyTorch volunteers paused 100 times in 327 steps. A trainer had ended after **1.5 s** in the median, and 3.1 s at most. No step aborted, or lacked a microbatch.
 
 ## Not built
 

@@ -30,7 +30,7 @@ The numbers are those of [the list](lists/promises.md).
 | Disks: P27, P170 | Held as the manual words them. In the 56 commits with too few by the old rule, each member without a copy was `unconfirmed`. |
 | The ledger, settled checkpoints and exports: P10, P50 to P52, P69, P71, P130, P171 | Held, also across six `recover`s from three old images, and three `resize`s from five to three and back |
 | The bound of coded activations | Held in 68,000 outputs. The manual did not say how the first row is measured, and now does. |
-| The pause for steps on wrong weights, which limits the cost of P57 | **Broken:** it [named step 83, where the first was 48](bugs/a-pause-names-too-late-a-step.md) |
+| The pause for steps on wrong weights, which limits the cost of P57 | **Broken:** it named step 83, where the first was 48. That is [mended](623-steps-on-wrong-weights.md#every-step-of-a-replay) |
 | One volunteer's fault aborts no step: P6, P12 | **Broken** in the ways below |
 | Recovery in a minute: P33 | **Broken** by four editions. Three [waited for a stage of one](bugs/no-peer-moves-to-a-stage-of-one-at-a-halt.md), and in one `status` did not name the cure, which is fixed. |
 | Not exercised | Two peers on one computer, PyTorch, a loss of power, backups, upgrades, a growing batch, and stages of over 13 |

@@ -62,7 +62,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
 	manySidelined, fewSidelined := r.sidelined(o)
-	strains := slices.Concat(r.objections(), r.setbacks(), accusations, manySidelined, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
+	strains := slices.Concat(r.objections(), r.harms(), r.setbacks(), accusations, manySidelined, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks, fewSidelined, r.editionsLoss(), archives)...)}
 	switch {
 	case len(stalls) > 0:

@@ -58,12 +58,12 @@ func (r *Record) framerOf(record *pb.Guard_Record) string {
 
 // harms says why the guard or a replay has paused the run, until the organiser resumes it.
 func (r *Record) harms() []string {
-	if !r.lastPlan.GetControls().GetIsHarmUnanswered() {
+	harm, what := r.glance.GetHarm(), "loss"
+	if harm == nil {
 		return nil
 	}
-	harm, what := r.lastPlan.Controls.Harm, "loss"
 	if harm.AstrayStage != nil {
-		return []string{fmt.Sprintf("The run is paused: two machines have replayed stage %d, and found that step %d was computed on wrong weights, as later ones may have been, and earlier ones that its member made alone. "+
+		return []string{fmt.Sprintf("The run is paused: two machines have replayed stage %d, and found that step %d was computed on wrong weights, as later ones may have been, and earlier ones if those machines sent no sketch with `catch_up`. "+
 			"Their gradients are in the model. Put out that step's member, which `swarmweave receipts` names, with `swarmweave revoke`. Then %s, or keep those steps, and run `swarmweave resume`.",
 			*harm.AstrayStage, harm.GoodStep+1, r.wayBackTo(harm.GoodStep))}
 	}

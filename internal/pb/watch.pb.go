@@ -92,7 +92,9 @@ type Glance struct {
 	// So has every member that is left, though its peer may run on.
 	AllFinished bool `protobuf:"varint,605,opt,name=all_finished,json=allFinished,proto3" json:"all_finished,omitempty"`
 	// The organiser has said so. Without peers, no plan comes to say it.
-	Stopped       bool `protobuf:"varint,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// What the run has paused for, until the organiser resumes it. Likewise.
+	Harm          *Harm `protobuf:"bytes,11,opt,name=harm,proto3" json:"harm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Glance) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *Glance) GetHarm() *Harm {
+	if x != nil {
+		return x.Harm
+	}
+	return nil
 }
 
 // What a link has to move in the open attempt, and how fast it is believed to be.
@@ -904,9 +913,9 @@ var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x18swarmweave/v1/step.proto\"'\n" +
+	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x18swarmweave/v1/step.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc5\x12\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xee\x12\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -923,7 +932,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\bfinished\x18\t \x01(\bR\bfinished\x12\"\n" +
 	"\fall_finished\x18\xdd\x04 \x01(\bR\vallFinished\x12\x18\n" +
 	"\astopped\x18\n" +
-	" \x01(\bR\astopped\x1a\x82\x01\n" +
+	" \x01(\bR\astopped\x12'\n" +
+	"\x04harm\x18\v \x01(\v2\x13.swarmweave.v1.HarmR\x04harm\x1a\x82\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x04R\x04rate\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1d\n" +
@@ -1026,33 +1036,35 @@ var file_swarmweave_v1_watch_proto_goTypes = []any{
 	(*Glance_Port)(nil),      // 6: swarmweave.v1.Glance.Port
 	(*Glance_Stage)(nil),     // 7: swarmweave.v1.Glance.Stage
 	(*ArchiveGlance)(nil),    // 8: swarmweave.v1.ArchiveGlance
-	(*Drop)(nil),             // 9: swarmweave.v1.Drop
-	(*Slice)(nil),            // 10: swarmweave.v1.Slice
-	(*Repair)(nil),           // 11: swarmweave.v1.Repair
+	(*Harm)(nil),             // 9: swarmweave.v1.Harm
+	(*Drop)(nil),             // 10: swarmweave.v1.Drop
+	(*Slice)(nil),            // 11: swarmweave.v1.Slice
+	(*Repair)(nil),           // 12: swarmweave.v1.Repair
 }
 var file_swarmweave_v1_watch_proto_depIdxs = []int32{
 	7,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
 	3,  // 1: swarmweave.v1.Glance.waiting:type_name -> swarmweave.v1.Glance.Seat
 	8,  // 2: swarmweave.v1.Glance.archive:type_name -> swarmweave.v1.ArchiveGlance
 	5,  // 3: swarmweave.v1.Glance.relay:type_name -> swarmweave.v1.Glance.Relay
-	2,  // 4: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 5: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
-	9,  // 6: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
-	2,  // 7: swarmweave.v1.Glance.Seat.path:type_name -> swarmweave.v1.Glance.Link
-	2,  // 8: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 9: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
-	3,  // 10: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
-	10, // 11: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
-	6,  // 12: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
-	4,  // 13: swarmweave.v1.Glance.Stage.precision:type_name -> swarmweave.v1.Glance.Precision
-	11, // 14: swarmweave.v1.Glance.Stage.repairs:type_name -> swarmweave.v1.Repair
-	0,  // 15: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
-	1,  // 16: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 4: swarmweave.v1.Glance.harm:type_name -> swarmweave.v1.Harm
+	2,  // 5: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 6: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
+	10, // 7: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
+	2,  // 8: swarmweave.v1.Glance.Seat.path:type_name -> swarmweave.v1.Glance.Link
+	2,  // 9: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 10: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
+	3,  // 11: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
+	11, // 12: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
+	6,  // 13: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
+	4,  // 14: swarmweave.v1.Glance.Stage.precision:type_name -> swarmweave.v1.Glance.Precision
+	12, // 15: swarmweave.v1.Glance.Stage.repairs:type_name -> swarmweave.v1.Repair
+	0,  // 16: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
+	1,  // 17: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_watch_proto_init() }
@@ -1061,6 +1073,7 @@ func file_swarmweave_v1_watch_proto_init() {
 		return
 	}
 	file_swarmweave_v1_archive_proto_init()
+	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_watch_proto_msgTypes[3].OneofWrappers = []any{}

@@ -5,7 +5,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
-- [The pause for wrong weights can name too late a step, or not come](a-pause-names-too-late-a-step.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
@@ -204,6 +203,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [The pause for wrong weights named too late a step](a-pause-names-too-late-a-step.md)
 - [A lone replica's gradients count for 400 steps before a second machine checks its weights](a-lone-replicas-gradients-wait-for-no-sketch.md)
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)

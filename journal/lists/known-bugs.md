@@ -138,7 +138,6 @@ The proofs and later finds that are not fixed.
 | [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [In a stage of two, the guard can abort a step and blame an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md) | no test |
-| [The pause for wrong weights can name too late a step, or not come](../bugs/a-pause-names-too-late-a-step.md) | no test |
 | [One replica's wrong update aborts a pipeline's step](../bugs/one-wrong-update-aborts-a-pipelines-step.md) | no test |
 | [In a pipeline's stage of two, one collapsed uplink can abort a step](../bugs/a-trickle-of-an-uplink-aborts-a-stage-of-two.md) | no test |
 | [An edition waits for a stage of one, though other stages have peers to spare](../bugs/no-peer-moves-to-a-stage-of-one-at-a-halt.md) | no test |

@@ -7,7 +7,7 @@ Models that had not written the code made these checks, on real processes. *D* i
 | Promises | Commit | Check | Result |
 | --- | --- | --- | --- |
 | P1 to P4, P7 to P10, P18, P19, P22, P27, P35, P36, P38, P41, P42, P45, P50 to P52, P69, P71, P130, P170, P171, P173, P174 | 6e25611d to d777d15c | [87 swarms, with 12,435 steps of the new pipeline](../710-the-storms-of-the-new-step.md) | Held |
-| P5, P6, P12, P33, P57 | 6e25611d to d777d15c | Those storms | **Broken** by a wrong update, a collapsed uplink, editions, and a faulty lone member, whose pause [named too late a step](../bugs/a-pause-names-too-late-a-step.md) |
+| P5, P6, P12, P33, P57 | 6e25611d to d777d15c | Those storms | **Broken** by a wrong update, a collapsed uplink, editions, and a faulty lone member, whose pause named too late a step ([since mended](../623-steps-on-wrong-weights.md#every-step-of-a-replay)) |
 | P1 to P4, P7, P8, P10, P11, P18, P19, P22, P23, P27, P30, P35, P36, P38, P41 to P43, P45, P50 to P53, P55, P58, P60, P62, P64, P65, P69, P71, P83, P97, P116, P125, P129, P130, P148, P170 to P172, P174, P175 | 4ebe47b5 to 3d87610c | [32 swarms in 13 modes](../601-the-storms-of-protocol-10.md), with 2,997 faults, 8,748 averages recomputed, 1,268 pipeline steps and 706 exports; trials of old images and of the guard | Held, but for the next two rows |
 | P57, P173 | 4ebe47b5, 2c66073e | Those storms | **Broken** by [a faulty lone member](../bugs/a-lone-replicas-gradients-wait-for-no-sketch.md), whose passes break P45 too, unless the archive's script keeps up (which held on 89e96a8d), and by a peer's old disk, which is since fixed |
 | P5, P6, P12, P33, P44 | 4ebe47b5 to 3d87610c | Those storms | **Broken:** 85 of 9,224 rounds passed the deadline by over 2 s, and small stages aborted or waited beside one fault. One abort [blamed an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md). |

@@ -195,3 +195,18 @@ def test_among_machines_that_round_alike_the_smallest_mishap_is_refused_at_once(
     eve, ada, _ = together(train, optimizers, [24] * 3)
     assert refusals(swarm) == [(21, "eve")]
     assert torch.equal(eve, ada)
+
+
+def test_a_replay_finds_the_first_step_that_a_lone_member_made_on_wrong_weights(swarm_of, together):
+    swarm, peer = swarm_of(None, "eve", production=True)
+    swarm.add_archive()
+    train(wrap(peer, once_in_step(3, spoil_a_weight)), 8)
+    peer.close()
+    replayers = [swarm.add_peer("ada"), swarm.add_peer("ben")]
+    together(wrap, replayers)
+    together(lambda peer: peer.close(), replayers)
+    deadline = time.monotonic() + 60
+    while "computed on wrong weights" not in (status := swarm.control("status")):
+        assert time.monotonic() < deadline, status
+        time.sleep(0.5)
+    assert "found that step 4 was computed on wrong weights" in status

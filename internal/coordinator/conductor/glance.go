@@ -24,6 +24,9 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 		members += len(s.last.GetMembers())
 	}
 	glance.Stopped = c.controls.GetState() == pb.Controls_STATE_STOPPED
+	if c.controls.GetIsHarmUnanswered() {
+		glance.Harm = c.controls.Harm
+	}
 	glance.Finished = members > 0 && 2*c.ending.Finishers() > members
 	glance.AllFinished = glance.Finished && c.ending.Others() == 0
 	for _, v := range c.volunteers {

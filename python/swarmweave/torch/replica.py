@@ -167,8 +167,7 @@ class Replica:
             try:
                 if self._follows:
                     self.verify()
-                    self._heed(self.call("catch_up", sketch=self._seal.sketch if self.state else None))
-                elif self._heed(self.call("catch_up")):
+                if self._heed(self._ask_for_next()) and not self._follows:
                     return
             except MENDABLE as error:
                 self.tolerate(error)
@@ -179,6 +178,10 @@ class Replica:
             except Stopped as stopped:
                 stopped.behind = True
                 raise
+
+    def _ask_for_next(self, **request: Any) -> Json:
+        """Shows each state of a replay, as the peer holds it against the one that the next step was computed on."""
+        return self.call("catch_up", sketch=self._seal.sketch if self.state else None, **request)
 
     def _go_on_if_alike(self, stage: int) -> None:
         """The run's new edition may have this very recipe, and this very code or no say in it."""
@@ -240,7 +243,7 @@ class Replica:
                 self._regain(last)
                 reply = self.call("catch_up", last=True)
             while not self._heed(reply) or reply.get("save"):
-                reply = self.call("catch_up", last=True)
+                reply = self._ask_for_next(last=True)
             if self.state != last:
                 raise Error("the replay has not come back to the last step")
 
@@ -248,7 +251,7 @@ class Replica:
         """Catches up as a new trainer would, but no further."""
         self.state = None
         while not (state := self.state) or (state.stage == last.stage and state.step < last.step):
-            self._heed(self.call("catch_up"))
+            self._heed(self._ask_for_next())
         if state != last:
             raise Error("the run has gone on")
 
