@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [Two failures on an overloaded machine are not traced](two-failures-under-load-are-not-traced.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)

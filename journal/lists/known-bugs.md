@@ -141,3 +141,4 @@ The proofs and later finds that are not fixed.
 | [One replica's wrong update aborts a pipeline's step](../bugs/one-wrong-update-aborts-a-pipelines-step.md) | no test |
 | [In a pipeline's stage of two, one collapsed uplink can abort a step](../bugs/a-trickle-of-an-uplink-aborts-a-stage-of-two.md) | no test |
 | [An edition waits for a stage of one, though other stages have peers to spare](../bugs/no-peer-moves-to-a-stage-of-one-at-a-halt.md) | no test |
+| [Two failures on an overloaded machine are not traced](../bugs/two-failures-under-load-are-not-traced.md) | no test |
