@@ -53,7 +53,7 @@ type storm struct {
 	*swarm
 	random  *rand.Rand
 	servers []*server
-	homes   *machine
+	homes   []*machine // two, as a production run keeps each step on two computers
 	peers   []*volunteer
 	token   identity.Token
 
@@ -111,8 +111,8 @@ func TestNothingConfirmedIsLostInAStormOfRestartsAndCuts(t *testing.T) {
 }
 
 func newStorm(t *testing.T, coordinators int, seed uint64) *storm {
-	machines := newMachines(t, coordinators+1)
-	s := &storm{random: rand.New(rand.NewPCG(seed, 0)), homes: machines[coordinators], outcomes: map[uint64]string{}}
+	machines := newMachines(t, coordinators+2)
+	s := &storm{random: rand.New(rand.NewPCG(seed, 0)), homes: machines[coordinators:], outcomes: map[uint64]string{}}
 	for _, m := range machines[:coordinators] {
 		disk := smalldisk.New(t, 160<<20)
 		s.servers = append(s.servers, &server{machine: m, address: fmt.Sprint(m.ip, ":", stormPort), disk: disk, dir: filepath.Join(disk, "run")})
@@ -128,7 +128,7 @@ func newStorm(t *testing.T, coordinators int, seed uint64) *storm {
 	})
 	s.invite = s.say("invite", "--dir="+first.dir)
 	for i := range 4 {
-		v := s.startPeer(s.homes.start, fmt.Sprint("peer", i), float32(i), fmt.Sprint("--port=", 7500+i), "--no-ask-router")
+		v := s.startPeer(s.homeOf(i).start, fmt.Sprint("peer", i), float32(i), fmt.Sprint("--port=", 7500+i), "--no-ask-router")
 		s.peers = append(s.peers, v)
 	}
 	for _, v := range s.peers {
@@ -137,6 +137,8 @@ func newStorm(t *testing.T, coordinators int, seed uint64) *storm {
 	s.admit(s.peers...)
 	return s
 }
+
+func (s *storm) homeOf(peer int) *machine { return s.homes[peer%len(s.homes)] }
 
 func (s *storm) boot(c *server) {
 	c.process = s.start(c.start, "coordinator", "--dir="+c.dir, "--address="+c.address, "--join="+s.token.Encode(), "--page=off")
@@ -237,10 +239,11 @@ func (s *storm) restart(turn int) {
 	}
 	s.linger(time.Second)
 	s.kill(down...)
-	if v := s.peers[s.random.IntN(len(s.peers))]; s.random.IntN(4) == 0 {
+	if i := s.random.IntN(len(s.peers)); s.random.IntN(4) == 0 {
+		v := s.peers[i]
 		v.signal(syscall.SIGKILL)
 		<-v.exited
-		v.process = s.start(s.homes.start, v.Args[1:]...)
+		v.process = s.start(s.homeOf(i).start, v.Args[1:]...)
 	}
 	old := ""
 	if disk == "old" && len(victim.copies) > 0 {
@@ -287,26 +290,30 @@ func (s *storm) tryAlone(c *server, old string) {
 // cut drops packets for a while, in one direction or to one port. Three coordinators must get by with it.
 func (s *storm) cut() {
 	at := s.random.IntN(len(s.servers))
-	others := []*machine{s.homes}
+	others := [][]*machine{s.homes}
 	for i, c := range s.servers {
 		if i != at {
-			others = append(others, c.machine)
+			others = append(others, []*machine{c.machine})
 		}
 	}
-	to, from, kind := s.servers[at].machine, others[s.random.IntN(len(others))], s.random.IntN(5)
+	to, from, kind := []*machine{s.servers[at].machine}, others[s.random.IntN(len(others))], s.random.IntN(5)
 	var ports *netlink.RulePortRange
 	switch kind {
-	case 0: // all that comes from one machine
+	case 0: // all that comes from one coordinator, or from the peers
 	case 1: // all that goes to it
 		to, from = from, to
 	case 2: // its calls, but not its answers
 		ports = netlink.NewRulePortRange(stormPort, stormPort+1)
 	default: // one port
 		port := uint16(stormPort + (kind-3)%len(s.servers))
-		from, ports = nil, netlink.NewRulePortRange(port, port)
+		from, ports = []*machine{nil}, netlink.NewRulePortRange(port, port)
 	}
-	s.Logf("%s: cut of kind %d, to %v", time.Now().Format(time.TimeOnly), kind, to.ip)
-	defer to.ignore(from, ports)()
+	s.Logf("%s: cut of kind %d, to %v", time.Now().Format(time.TimeOnly), kind, to[0].ip)
+	for _, receiver := range to {
+		for _, sender := range from {
+			defer receiver.ignore(sender, ports)()
+		}
+	}
 	if s.linger(6 * time.Second); len(s.servers) > 1 {
 		s.awaitCommit()
 	}
