@@ -21,6 +21,8 @@ const (
 	birthmarkRenewal = 10 * time.Second
 	// A lone coordinator that has been off for no longer than this has only been restarted.
 	longestRestart = time.Minute
+	// Files' times move in ticks that are shorter than this.
+	fileClockTick = 20 * time.Millisecond
 )
 
 // BirthmarkFile is that file, within a coordinator's folder.
@@ -58,6 +60,9 @@ func (f *folder) writeBirthmark() error {
 func (f *folder) markAnew() error {
 	path := filepath.Join(f.dir, BirthmarkFile)
 	unfinished := path + ".new"
+	if last, err := os.Stat(path); err == nil && time.Since(last.ModTime()).Abs() < fileClockTick {
+		time.Sleep(fileClockTick) // or both marks could have one time of birth
+	}
 	_ = os.Remove(unfinished) // A crash may have left one.
 	file, err := os.OpenFile(unfinished, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {

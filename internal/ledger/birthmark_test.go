@@ -72,3 +72,18 @@ func TestACopyAmongThreeIsNoProofThatTheyAreFresh(t *testing.T) {
 		t.Errorf("it is a copy: %v, and stale: %v", moved.IsCopy(), moved.IsStale())
 	}
 }
+
+func TestAMarkIsUnlikeTheOneBeforeHoweverSoonItIsMade(t *testing.T) {
+	t.Parallel()
+	f, last := &folder{dir: t.TempDir()}, ""
+	path := filepath.Join(f.dir, BirthmarkFile)
+	testkit.Check(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	for range 50 {
+		testkit.Check(t, f.writeBirthmark())
+		mark := string(testkit.Must(os.ReadFile(path)))
+		if mark == last {
+			t.Fatalf("two marks are %s", mark)
+		}
+		last = mark
+	}
+}
