@@ -74,8 +74,9 @@ def with_diloco(peer: swarmweave.Peer, model: Model, steps: int) -> None:
 def with_stage(peer: swarmweave.Peer, model: Model, steps: int) -> None:
     part, row = Part(model, model.configure_optimizers()), model.rows[0]["values"]
     stage = Stage(peer, lambda _: part, lambda *_: (row, row), lambda output, _: output["loss"])
-    for _ in range(steps):
+    for step in range(steps):
         stage.step()
+        del model.marks[step + 1 :]  # its checks make forward passes too
 
 
 def with_trainer(peer: swarmweave.Peer, model: Model, steps: int) -> None:

@@ -41,7 +41,7 @@ hard meanwhile. A dip of 3.9 s then kept its peer (rounds of 11.1 and 11.4 s), a
 
 ## The promises, from outside
 
-The lab's judge shares its trainers, its record and its authors' habits with the system. So `scripts/audit` starts
+The lab's judge shares its trainers, its record and its authors' habits with the system. So `scripts/checks/audit` starts
 again from `docs/local-api.md`: a Python client, its own arithmetic in numpy, and eleven rules. Four swarms of three
 coordinators and 5 to 10 peers run side by side. Each process has a network namespace and a small disk. A cut is a
 wrong hardware address for a neighbour, so packets vanish in silence. Vectors are 600 kB and uplinks 20 to 50 Mbit/s,
@@ -72,7 +72,7 @@ counted twice. A new identity needs a new plan, and that begins with a later ste
 
 ## Real power loss
 
-SIGKILL leaves the page cache, so nothing above could see a missing sync. `scripts/audit/power.py` ran three
+SIGKILL leaves the page cache, so nothing above could see a missing sync. `scripts/checks/audit/power.py` ran three
 coordinators and six peers, with 1 MB vectors, on three virtual machines of two cores. A cut kills the programs of all
 three and drops what they had not synced. A switch is slower than a commit, so the script can freeze its programs as a
 trainer gets its result.

@@ -1,6 +1,6 @@
 # The long runs after the fixes
 
-All ran on one machine of 32 cores, at loads of 60 to 380. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 79,500.** Its `states` and `ties` were run whole, on ddc51bf8.
+All ran on one machine of 32 cores, at loads of 60 to 380. **The sweeps were cut short: `scripts/checks/sweep` has 90,000 seeds, and no build has had more than 79,500.** Its `states` and `ties` were run whole, on ddc51bf8.
 
 ## The simulator
 

@@ -68,7 +68,7 @@ On 4 cores of a busy machine; each figure is the worst of its runs.
 ```sh
 go test ./internal/lab/planning -run - -bench . -benchtime 10x -scenarios FOLDER
 go test ./internal/placement -run - -bench Exhaustive -benchtime 240x
-go test ./internal/placement/search -run - -bench DTFM -benchtime 10x -data FOLDER
+go test ./internal/placement/search -run - -bench DTFM -benchtime 10x -data FOLDER # at 3a963ff8; it has since been deleted
 ```
 
 After [the model changed](10-the-cost-of-a-step.md), and a start with the slow links last was added, on 4 idle cores:

@@ -56,7 +56,7 @@ With microbatches of a few milliseconds one peer often takes them all, and a wro
 
 ## Results
 
-By `scripts/bad_volunteers.py`, one run of each. The rules changed while these ran. All but the last column are from when a first alarm still cut, and three suspended.
+By `scripts/checks/bad_volunteers.py`, one run of each. The rules changed while these ran. All but the last column are from when a first alarm still cut, and three suspended.
 Each cell has the final held-out loss over that of a run whose same peers leave, and the steps from the turn to the suspension.
 
 | | Steps, and loss without them | Times -10 | Noise | Weight | Times -1 | Times -10, with a free first alarm |

@@ -28,7 +28,7 @@ It reads 640 MB/s on one core of a busy machine (`BenchmarkCompare`), so 3 s for
 
 At first `Part.save` wrote the moves too. A joiner's file then differed from a member's of the same state, which three tests noticed. Now only the peer's copy has them.
 
-**Measured** with [`scripts/agreement`](../scripts/agreement/run.py), once: the examples' transformer, with the same gradients applied by plain and by fused kernels on one CPU,
+**Measured** with `scripts/experiments/agreement` (last in `9f8a26ab`), once: the examples' transformer, with the same gradients applied by plain and by fused kernels on one CPU,
 at a cosine rate. Adafactor and Muon have no fused form, so on one CPU their replicas are equal, and show nothing.
 
 | | Last of 4, 16, 32, 64, 128, 256 and 1,000 steps at which they agree |

@@ -48,7 +48,7 @@ They are still no evidence for a weight, for [the same reasons](117-weighing-gra
 
 ## Results
 
-By the trials of `scripts/bad_volunteers.py`, one run of each, on 5 shared cores. The peers turn a third of the way through. Each cell has the final held-out loss over that of a run
+By the trials of `scripts/checks/bad_volunteers.py`, one run of each, on 5 shared cores. The peers turn a third of the way through. Each cell has the final held-out loss over that of a run
 whose same peers leave; the steps until `status` named them, the first bad one included; and the steps until they were suspended.
 
 | | Steps, and loss without them | Times -10 | Noise | Weight | Times -1 |

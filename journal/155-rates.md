@@ -10,8 +10,8 @@ The blocks were also 0.7 bits above the bound of log2(1 + 1 / error) / 2 for an 
 
 ## The options
 
-Bits over that bound, on normal values. The first two rows are the product's, with all heads (`go run ./scripts/coders`). The others are from
-`scripts/coders/rivals.py`, which charges entropy-coded ones their entropy alone.
+Bits over that bound, on normal values. The first two rows are the product's, with all heads (`go run ./scripts/benchmarks/coders`). The others are from
+`scripts/benchmarks/coders/rivals.py`, which charges entropy-coded ones their entropy alone.
 
 | Coder | Near 0.5 bits | 0.75 | 1 | 2 | 3 |
 | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Bits over that bound, on normal values. The first two rows are the product's, wi
 
 On a machine with twice as many busy threads as cores, a rate takes about 4 ns a value to encode and 1.9 to decode, and rotated blocks take 2 and 1.1.
 
-A whole peer was to need 12 s for a vector of 5.4 GB. **That is missed.** `scripts/coders/peer_time.py` runs four peers with 50M values each, and scales
+A whole peer was to need 12 s for a vector of 5.4 GB. **That is missed.** `scripts/benchmarks/coders/peer_time.py` runs four peers with 50M values each, and scales
 their time up. Three runs of each, in turn, on an idle AMD EPYC:
 
 | | Seconds for 5.4 GB |

@@ -5,7 +5,7 @@ it let the heap grow fourfold between collections. A quarter of what lived was c
 
 It now collects as Go does by default, and compresses eight messages at a time. We did not time the two apart.
 
-These are all runs of `scripts/crowd 10000 125 4`, in turn on a machine of 32 cores. Both had steps of 12 s, and volunteers that stayed for 8 s after the end, not 30.
+These are all runs of `scripts/benchmarks/crowd 10000 125 4`, in turn on a machine of 32 cores. Both had steps of 12 s, and volunteers that stayed for 8 s after the end, not 30.
 
 | | `6bd6e28e` | `c149b50f` |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 **The problem.** The lab's trainees have no loss, so a shorter step there says nothing of learning. The aim is the release's held-out loss in a third of its time.
 
-**The method.** `scripts/pipeline-race` trains a Llama of 13M parameters in four stages, on the bytes of Python's standard library, with 16,000 tokens a step.
+**The method.** `scripts/benchmarks/pipeline-race` trains a Llama of 13M parameters in four stages, on the bytes of Python's standard library, with 16,000 tokens a step.
 `scenarios/pipeline-race.yaml` has 16 peers with a fiftieth of the real job's rates. AdamW's rate of 0.001 was the best of three in one process (2.04 after 60 steps, against 2.17 for half and 2.12 for twice that).
 All figures are of one run with one seed, on a machine with a load of 50 to 350. Times include the start, in which slow lines fetch the first weights.
 

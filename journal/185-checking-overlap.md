@@ -67,7 +67,7 @@ Nothing was run again on one build to get a pass. On a75a2e5f the variants of th
 | b4cf8c09 | 170 to 340 | 10 | 25 | 1,090 | Times in 7, and an activation. Leaders stood still for up to half a minute, and two trials ran out of patience. |
 | 1f90f7a2 | 150 to 300 | 6 | 12 | 382 | Two late steps, four activations |
 | 1da1e8c4 | 60 to 130 | 7 | 18 | 802 | One late step |
-| a75a2e5f | up to about 200 | 79 | 233 | 7,356 | See [the manual](../docs/audit.md#what-failed) |
+| a75a2e5f | up to about 200 | 79 | 233 | 7,356 | See [the last whole audit](920-a-manual-for-newcomers.md#what-failed) |
 
 Every storm of a pipeline had overlap. `-alone` has no archive, and *large* takes every state for a large one. The alarms are [as before](140-checking-checkpoints.md#every-run).
 

@@ -45,7 +45,7 @@ until the last of 16 trainers has the average in its tensors.
 | Python, in that run (16 rounds) | 3.28 | **3.3%** |
 
 Two runs on that machine differ by as much as the client costs, so we made them take turns:
-`swarmweave lab exec fast-16.yaml --out out/turns --swarm -- .venv/bin/python scripts/race.py swarmweave bare-peer --rounds 16`.
+`swarmweave lab exec fast-16.yaml --out out/turns --swarm -- .venv/bin/python scripts/benchmarks/race.py swarmweave bare-peer --rounds 16`.
 In the first Python run the time inside the client was about 65 ms a trainer, and about 100 ms for the slowest. One trainer
 alone takes 28 ms: 12 to copy in, and 16 out. Reading into each tensor would save 5 ms, but only for float32 on the CPU.
 The first round takes 0.5 s more, with the model's check and the first touch of the memory.

@@ -12,7 +12,7 @@ That is 1.25 x 3.6 + 3 x 1.7 = 9.6 ns a value, or **13 s for the coder alone**. 
 
 ## Where it went
 
-`perf record -g` of `scripts/coders/peer_time.py`, with results decoded in place:
+`perf record -g` of `scripts/benchmarks/coders/peer_time.py`, with results decoded in place:
 
 | | Share |
 | --- | --- |

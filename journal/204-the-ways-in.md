@@ -32,11 +32,11 @@ It is no one thing. Each tensor passes through some twenty loops in Python, and 
 These were not timed one by one. At 10,000 tensors, the trainer's thread took 2.4 s in place of 3.9 to join, and 5.4 in place of 6.2 for its first step, in one run each. So the gap stands.
 Closing it needs one flat buffer for all small tensors, whose views the model and the optimizer would have to keep.
 
-300M parameters were not timed, for want of 40 GB of disk: `python scripts/ways_in.py 300 --mbit 4000`.
+300M parameters were not timed, for want of 40 GB of disk: `python scripts/benchmarks/ways_in.py 300 --mbit 4000`.
 
 ## Times
 
-Seconds by `scripts/ways_in.py`, in one run each on a busy AMD EPYC. In brackets is what the links, the disk or AdamW alone would take.
+Seconds by `scripts/benchmarks/ways_in.py`, in one run each on a busy AMD EPYC. In brackets is what the links, the disk or AdamW alone would take.
 
 | Parameters, tensors, links | `Peer.average` of four | Joining first | A lone trainer's step | Joining late | `export` | `backup` |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -45,5 +45,5 @@ Three faults of the second run were mended afterwards, and **those fixes have no
 - The leader is not the limit at this size, so the stages' conducting is not spread.
 - The swarm rehearses for three minutes before its first round.
 - Without states, a plan can still empty a stage.
-- `scripts/crowd` has not run on this build, though crowds are now paced and revised less often.
+- `scripts/benchmarks/crowd` has not run on this build, though crowds are now paced and revised less often.
 - A month's ledger is bounded by its rules, but we have not measured it: 256 MB of receipts and their plans, and 50,000 enrolments. Each stage's account may have 20,000 lines, which for 125 stages is over 100 MB.

@@ -2,12 +2,12 @@
 
 **The question.** A researcher already has `torch.distributed`. Is Swarmweave faster on the same links?
 
-`swarmweave lab exec` runs a command behind each peer's emulated link, and `scripts/race.py` times both systems alike:
+`swarmweave lab exec` runs a command behind each peer's emulated link, and `scripts/benchmarks/race.py` times both systems alike:
 50 MB of float32, from a common start until the last peer has the weighted average in its tensors. A sample of every
 result is checked. Connecting, and Swarmweave's measuring of the links (about 20 s), come before the clock.
 
-    swarmweave lab exec SCENARIO --out out/a --swarm -- .venv/bin/python scripts/race.py swarmweave
-    swarmweave lab exec SCENARIO --out out/b -- .venv/bin/python scripts/race.py gloo --buckets 8
+    swarmweave lab exec SCENARIO --out out/a --swarm -- .venv/bin/python scripts/benchmarks/race.py swarmweave
+    swarmweave lab exec SCENARIO --out out/b -- .venv/bin/python scripts/benchmarks/race.py gloo --buckets 8
 
 One run of each, with torch 2.16. Seconds for every round, or the range:
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Published code, editions, caps, bans and exports had each been tested alone. `scripts/life/play FOLDER` plays them in one run, from a built wheel, and `test_life.py` is its short form.
+Published code, editions, caps, bans and exports had each been tested alone. `scripts/checks/life/play FOLDER` plays them in one run, from a built wheel, and `test_life.py` is its short form.
 Four volunteers train in two stages. One reaches a cap and one is banned. Then the code gains a z-loss, another rate and more decay, and the microbatches go from 4 to 6.
 
 At the end, one process makes the model again from the receipts. Its *distance* from the published model is given as a share of the way that it has come.

@@ -61,7 +61,7 @@ One run each at `1be06c02`, on 32 cores that other work overloaded.
 `bad-volunteers-48` ran at full size, for 125 of its 360 rounds. Every average was right, and only the five were suspended:
 scale, weight and owner after 3 bad steps, **activations after 4, where the aim is 3**, and the flipped sign after 73.
 
-`scripts/bad_volunteers.py attacks` had time for three runs of four peers. Without the bad one, the held-out loss was 2.2576.
+`scripts/checks/bad_volunteers.py attacks` had time for three runs of four peers. Without the bad one, the held-out loss was 2.2576.
 
 | Gradient | Loss | Steps until named | Until suspended |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** The conductor had 2,774 branches, and 146 conditions of four terms or more. Each job in it could reach every other's fields, and could be tested only through a whole round.
 The aim was 1,500 branches, without a rewrite.
 
-**Method.** `scripts/same-traces` runs 28 kinds of story on two builds, and compares the time of each event and each field of every order, plan and verdict. All steps below kept them.
+**Method.** `scripts/checks/same-traces` runs 28 kinds of story on two builds, and compares the time of each event and each field of every order, plan and verdict. All steps below kept them.
 Its first versions differed from themselves: sealing keys are random, and protobuf's text has spaces that vary by build. The stories never reach the coordinators' relay, shared ports
 or random placement, so those parts rest on unit tests or on reading.
 

@@ -5,7 +5,7 @@ With overlap or editions, 26 of 10,290 more did.
 
 ## Sweeps
 
-The stories are in the proportions of `scripts/sweep states`.
+The stories are in the proportions of `scripts/checks/sweep states`.
 
 | Build | Flags | From seed | Seeds | Failed |
 | --- | --- | --- | --- | --- |

@@ -15,7 +15,7 @@ All below is of CPUs, at `79cc6e9a` or `296654ae`, which differ only in how a pa
 | Their microbatches a second | 20 | **11.2 to 11.4** | the same |
 | A stage's memory beside the trainer's own | 1 GB | **1.24 to 1.34**: a vector of 0.65, and the peer | the same |
 | `step()` at 369M, beside the round and the update | 4 copies | **24**: 1.57 s, where a copy takes 0.066 | `examples/real_size.py 369 cpu --steps 4`, one idle run |
-| A peer's processor for a coded 5.4 GB | 12 s | **24 to 31**, median 25 | `scripts/coders/peer_time.py`, scaled from 200 MB, at `a65ce03b` and a load of up to 90 |
+| A peer's processor for a coded 5.4 GB | 12 s | **24 to 31**, median 25 | `scripts/benchmarks/coders/peer_time.py`, scaled from 200 MB, at `a65ce03b` and a load of up to 90 |
 
 All are missed. The thread's time was 6 ms when [last measured](197-three-real-stages.md), and 7.6 today with two threads in place of four. The two commits were not timed in turn, so it is unknown whether the code has become slower.
 
@@ -32,7 +32,7 @@ Both are a CPU reading 650 MB. Neither was changed: a GPU's memory is ten or mor
 
 ## The ways in
 
-Seconds by `scripts/ways_in.py`, in one run each. In brackets is what the links, the disk or AdamW alone would take. 300M ran idle, and the others at a load of 7 to 15.
+Seconds by `scripts/benchmarks/ways_in.py`, in one run each. In brackets is what the links, the disk or AdamW alone would take. 300M ran idle, and the others at a load of 7 to 15.
 
 | Parameters, tensors, links | `Peer.average` of four | Joining first | A lone trainer's step | Joining late | `export` | `backup` |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # A light peer
 
 The aims: an idle peer takes 40 MB and 1% of a core, and 1 Gbit/s each way takes one core. Nothing measured either, so
-the lab now reads each peer's figures from `/proc` as a round opens and ends. `scripts/cost` runs two scenarios made
+the lab now reads each peer's figures from `/proc` as a round opens and ends. `scripts/benchmarks/cost` runs two scenarios made
 for it, and [the footprint](../docs/volunteering.md#memory-and-disk) says what is counted. The machine was shared, and its other load
 moves these figures by a third.
 

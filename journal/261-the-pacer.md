@@ -10,7 +10,7 @@ They are now `allreduce/pacer`. It keeps the flows, the stand-ins and its timing
 | The conductor after | 8,357 | 2,488 | 301 |
 | The pacer | 1,333 | 273 | |
 
-So the sum has 13 branches fewer, and 318 lines more: the price of naming every input. `scripts/same-traces` found all 28 stories unchanged.
+So the sum has 13 branches fewer, and 318 lines more: the price of naming every input. `scripts/checks/same-traces` found all 28 stories unchanged.
 
 | Choice | Why |
 | --- | --- |

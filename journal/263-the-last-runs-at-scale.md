@@ -47,4 +47,4 @@ Since then the audit has come to allow that a step is dealt afresh after a black
   Two others aborted a round, and one decided a round 0.2 s too late. No average was wrong. So starved a run cannot show the cause, and nothing was mended.
 - **The conductor of 10,000**, alone and in eight stages, has no one large cost: 12% of its time is pacing, 12% garbage collection, 10% the roll call and 7% the counting of votes.
   `fc8fa14f` counts the votes for the record once, with the stages side by side, and leaves all 28 traces the same. It was not timed, and was taken back, as speed work waited for a wrong answer's fix.
-- `scripts/crowd`, `commonweal-640-tenth` and `fast-16` were not run on this build.
+- `scripts/benchmarks/crowd`, `commonweal-640-tenth` and `fast-16` were not run on this build.

@@ -134,7 +134,7 @@ The scenarios `attrition-80` and `attrition-56` have as many deaths in a round a
 sets another percentage a minute. `lab soak --attrition` kills 5 to 30% of the peers in every round, and the leader in
 every fourth. Six seeds in a row give three mixes of links, each in one group and in linked groups.
 
-`scripts/stragglers` holds the deadline itself to a second. It throttles or cuts 100 peers, one after another, and times each round from its first hand-in to its first reply.
+`scripts/checks/stragglers` holds the deadline itself to a second. It throttles or cuts 100 peers, one after another, and times each round from its first hand-in to its first reply.
 With `--at-once 2` it strikes pairs, and with `--target` the run has one.
 
 ## Without the barrier
@@ -227,7 +227,7 @@ computer and NAT are drawn independently. There are no rough lines, thin paths o
     swarmweave lab sim --seeds 100000
     swarmweave lab sim --seed 42 --story training -v
     go test ./internal/lab/sim -run Planted -plant -v -timeout 0
-    scripts/sweep     # 90,000 fresh seeds over the stories, for five hours of one core
+    scripts/checks/sweep     # 90,000 fresh seeds over the stories, for five hours of one core
 
 The simulator runs the product's member, conductor, station, shelf, replica and archive, without sockets, files or clocks, through the faults that
 a seed makes up. Each seed has two stories: `averaging`, and [`training`](27-simulating-training.md) with a

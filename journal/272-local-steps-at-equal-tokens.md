@@ -1,7 +1,7 @@
 # Local steps against overlap, at equal tokens
 
 **The problem.** [The race](179-racing-real-training.md#local-steps) left local steps untuned, and overload spoilt its narrow half. What a method learns from the same tokens needs no clock,
-so `scripts/pipeline-race/learning.py` measures that in one process. It has a Llama of 0.5M parameters, four stages of four replicas, random routes, and 400 batches of 4,096 tokens.
+so `scripts/benchmarks/pipeline-race/learning.py` measures that in one process. It has a Llama of 0.5M parameters, four stages of four replicas, random routes, and 400 batches of 4,096 tokens.
 
 | Held-out loss | Wide, seed 1 | A boundary of 16 values, seeds 1 to 3 |
 | --- | --- | --- |
@@ -23,4 +23,4 @@ the replicas' mean, two local steps learn as much as overlap. Five learn a littl
 
 **The choice.** Overlap hides most of a round, two local steps save half of one, and five save four fifths. So on this evidence neither wins on either boundary, though that is reasoned and was not timed.
 Overlap stays in the product, as it keeps the user's one optimizer and its rate. Local steps bring an inner state that joiners lack, and an outer momentum whose usual value did great harm here.
-They stay in `scripts/pipeline-race/variants.py`, and need no change to the protocol. They are the thing to try where a round takes several times as long as a step's microbatches.
+They stay in `scripts/benchmarks/pipeline-race/variants.py`, and need no change to the protocol. They are the thing to try where a round takes several times as long as a step's microbatches.

@@ -10,7 +10,7 @@ In 8 stages of 1,250 it did not work, until [journal 80](80-large-stages.md).
 
 ## The load
 
-`scripts/crowd`, or its pieces on several machines. Each volunteer enrols, keeps a TLS connection to every coordinator
+`scripts/benchmarks/crowd`, or its pieces on several machines. Each volunteer enrols, keeps a TLS connection to every coordinator
 through the peer's own code, and reports progress and traffic for every neighbour. Links are the main job's, ten times
 as fast, so 50 MB move in 4 s. All stages finish at the same instant, and the leader is killed at that instant. A member
 that dies stalls its stage until it is dropped, and the repair takes 1 s.
@@ -24,7 +24,7 @@ misbehaves. No real peer has yet run under a crowded conductor.
 
 ## Measured
 
-On one machine of 32 cores, which had other work too, with `scripts/crowd 10000 125 18` twice and `10000 32 8` once:
+On one machine of 32 cores, which had other work too, with `scripts/benchmarks/crowd 10000 125 18` twice and `10000 32 8` once:
 
 | Stages | Commit: median / p99 / most, s | From the death: first / median / last stage, s | Leader: cores, mean / busiest second | MB |
 | --- | --- | --- | --- | --- |
@@ -124,6 +124,6 @@ next step is to spread the stages over the coordinators, with an epoch for each.
 
 ## With the faster failover
 
-One run at `3c7819a`, `scripts/crowd 10000 125 18`, on a machine that other work also loaded: all 2,250 steps committed, with
+One run at `3c7819a`, `scripts/benchmarks/crowd 10000 125 18`, on a machine that other work also loaded: all 2,250 steps committed, with
 a p99 of 0.78 s. After the leader's death the first stage committed in 3.2 s, the median in 4.3 and **the last in 7.6**.
 On the idle machine, at `49234c9`, the p99 was 0.74 s, and those three times were 1.4, 1.6 and 4.98 s.

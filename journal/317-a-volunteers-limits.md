@@ -24,7 +24,7 @@ The steps are about 54 MB of that. The rest is over 5%, probably by what flows w
 
 ## A whole life
 
-`scripts/life/limits.py` gives one volunteer a network namespace and every limit at once. It installs a package of 30 MB, fetches data, trains beside two others, rests, returns, spends its cap, and gets a Ctrl-C.
+`scripts/checks/life/limits.py` gives one volunteer a network namespace and every limit at once. It installs a package of 30 MB, fetches data, trains beside two others, rests, returns, spends its cap, and gets a Ctrl-C.
 The kernel's counters, a packet socket and the servers' logs judge it, four times a second. These are one run's figures, on a loaded machine of 32 cores.
 
 | Limit | Measured |

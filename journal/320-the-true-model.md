@@ -15,7 +15,7 @@ That folder is loaded by the class that its config names. All three must give th
 
 It also refuses a model that sees ahead, or whose own loss is not that of each next token.
 
-`scripts/families.py` took the 189 families of transformers 5.23.0, shrunk and saved in bfloat16, through this trial, a real step and an export. 170 had the same logits and loss, 3 were refused, and 16 could not be shrunk or run by plain transformers.
+`scripts/checks/families.py` took the 189 families of transformers 5.23.0, shrunk and saved in bfloat16, through this trial, a real step and an export. 170 had the same logits and loss, 3 were refused, and 16 could not be shrunk or run by plain transformers.
 The script found ProphetNet, whose loss over several tokens was replaced without a word. Its first version also accused Qwen3.5's experts, by a chance equality in its own check, and Reformer, which seeds its own dropout. On `e8499618` the counts were the same.
 
 The readers of `shard` and of the settings were given 90 variants of a JSON Lines file, a text and a settings file, as other editors and systems would save them. 41 gave the same result, and 17 were refused by line or cause.

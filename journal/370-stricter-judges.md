@@ -22,7 +22,7 @@ Three checks were wrong. An abort for too few microbatches was judged as one for
 
 ## Sweeps
 
-The seeds run from 610,000,000, in about the proportions of `scripts/sweep states`. A sixth have `--ahead`, half of those with editions.
+The seeds run from 610,000,000, in about the proportions of `scripts/checks/sweep states`. A sixth have `--ahead`, half of those with editions.
 
 | Build | Seeds | Failed |
 | --- | --- | --- |

@@ -30,14 +30,14 @@ A model that had written none of these changes read them, up to `e114cf5e`. It f
 | `TestAMovedPeerKeepsItsOldStagesFiles…`, `TestAChunkThatIsAllASilentMembers…` | Outdated |
 | `checkSettling`; the simulator's saves, first weights and mended results | They look at the halt in time, or do as the real programs do. |
 | The search's leader | It hears of a return when the real one does. Two scopes are new. |
-| `scripts/differential` | No tolerance changed, and weights must still equal samples. Local steps under another factor must now be left out. |
+| `scripts/checks/differential` | No tolerance changed, and weights must still equal samples. Local steps under another factor must now be left out. |
 | Fixtures, mocks, signatures and two planted bugs' texts | They follow the code. |
 
 ## Stricter
 
 - **Tests:** `TestALeaverWithOnlyResults…`, `TestALateSaveOfTheFirstComputation…`, those of running statistics, places and upgraded models, the marked tests with narrower symptoms, and those that lost their marks.
 - **Judges:** `checkAlone`, `checkEdition`, `checkStragglers`, `workIn` and `noteRespite`.
-- **The audit:** `within_deadline`, `opened_at`, `took_work_along` and two new rules. So is `scripts/life/alone.py`.
+- **The audit:** `within_deadline`, `opened_at`, `took_work_along` and two new rules. So is `scripts/checks/life/alone.py`.
 
 ## Features and timers
 

@@ -49,7 +49,7 @@ and its verdict is believed only if those records are sound.
 
 ## Measured
 
-`scripts/corrupt-ledger` runs three real processes that commit, prune and list receipts all the time. It damages the
+`scripts/checks/corrupt-ledger` runs three real processes that commit, prune and list receipts all the time. It damages the
 database or the log in seven ways, from one bit to a file cut short. The machine's load was 25 to 35 on 32 cores,
 and far higher for the last two rows.
 
@@ -115,7 +115,7 @@ What that costs:
 - A stuck process does not crash. So an overdue scrub reads the file without etcd, and a member in quarantine that does
   not stop within eight seconds ([now 40](bugs/a-slow-stop-passes-for-a-stuck-one.md)) panics on purpose. No test has produced either case.
 
-The first strict run of `scripts/corrupt-ledger -live` failed at the 14th corruption, with two damaged disks at once.
+The first strict run of `scripts/checks/corrupt-ledger -live` failed at the 14th corruption, with two damaged disks at once.
 The scrub rested fifty times as long as it had taken, and the machine's load was in the hundreds. So a damaged log went
 unseen for over four seconds, and the next disk was struck. The rest now depends on the size alone.
 

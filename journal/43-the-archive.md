@@ -87,7 +87,7 @@ redo: one deadline each. That needs no setting.
 
 ## What was measured
 
-`scripts/archive_drill.py` trains a Llama of three stages on six volunteers, kills them all in mid-run, and deletes their
+`scripts/checks/archive_drill.py` trains a Llama of three stages on six volunteers, kills them all in mid-run, and deletes their
 folders. Six new ones, with another seed, train on to step 60. With `--ahead` the archive is stopped three steps early.
 The deadline is 10 s. The times are from a busy machine, and include starting the trainers.
 
@@ -99,7 +99,7 @@ The deadline is 10 s. The times are from a busy machine, and include starting th
 
 `swarmweave lab sim --story archive --seeds 2000` passes, with 805 rollbacks in 52,986 commits. Of those stories 158 end
 early, as a replica that skipped a step had nobody to outvote it. The simulator caught all seven bugs that were planted.
-`scripts/audit/run archive archive-int8` held with the seeds 1, 2 and 3, after the first run had found the slow fetch.
+`scripts/checks/audit/run archive archive-int8` held with the seeds 1, 2 and 3, after the first run had found the slow fetch.
 A restore was tried once, by hand: the archive exited, set its lost state aside when it was started again, and gave a
 newcomer the backup's step.
 

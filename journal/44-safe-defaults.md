@@ -11,7 +11,7 @@ The rules are in [`admission`](../internal/allreduce/admission), and [the protoc
 
 ## Absurd beside what?
 
-`scripts/gradient_norms.py` trains with six peers, on batches of 1, 1, 2, 4, 16 and 32. Each cell is the largest honest
+`scripts/experiments/gradient_norms.py` (last in `9f8a26ab`) trains with six peers, on batches of 1, 1, 2, 4, 16 and 32. Each cell is the largest honest
 norm of the run, as a multiple of one candidate for the usual norm. The transformer is that of `examples/`, for 400
 steps. There is one seed, and no clipping.
 

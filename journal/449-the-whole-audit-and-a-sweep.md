@@ -16,7 +16,7 @@ It ran ten swarms at once, and for a part of the time beside a load of over 150 
 
 ## The seeds
 
-`scripts/sweep --seed 801000000 states` failed 59 of 24,000. Most only lose time or a step. Among the others:
+`scripts/checks/sweep --seed 801000000 states` failed 59 of 24,000. Most only lose time or a step. Among the others:
 
 | Story and seed | Complaint |
 | --- | --- |

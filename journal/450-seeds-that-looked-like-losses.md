@@ -16,7 +16,7 @@ Most of that sweep's other failures were probably the judge's. It counted a leav
 
 ## After the fixes
 
-`scripts/sweep --percent P --seed N states` ran four times. The last two had [the fix of a new trainer's replay](bugs/a-new-trainer-skips-the-replay.md), and only the last [that of replaced first weights](bugs/replaced-first-weights-pass-for-a-way.md).
+`scripts/checks/sweep --percent P --seed N states` ran four times. The last two had [the fix of a new trainer's replay](bugs/a-new-trainer-skips-the-replay.md), and only the last [that of replaced first weights](bugs/replaced-first-weights-pass-for-a-way.md).
 
 | Kind | 6,000 from 950000000 | 9,600 from 960000000 | 6,000 from 970000000 | 3,600 from 980000000 |
 | --- | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ The simulator samples. It never found the round without an end that `attrition-8
 The commit core is now 500 lines with no I/O, so on a small round every order of events can be tried.
 
 `TestSearch` in `internal/allreduce/commit` does that, breadth first. It drives the real `commit.Round` as the conductor's
-tick does. `scripts/search` runs it in full, and `scripts/search --plant` runs it once with each planted bug.
+tick does. `scripts/checks/search` runs it in full, and `scripts/checks/search --plant` runs it once with each planted bug.
 
 This page describes the first search. [It has since grown](57-sealing-the-commit-core.md#the-search) to two slices, owners without a seat, and findings.
 

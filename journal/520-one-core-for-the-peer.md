@@ -22,7 +22,7 @@ goroutine, without the lock. The simulator puts it on its agenda. Leaving is a s
 This leaves two seams for later. A second contribution in a step is another row of phases, and `Offer` is the only place where one enters the member.
 Reducing and coding happen only in `Pump`, and could become actions as an inspection is.
 
-I first wanted to keep every trace as it was, and prove the move with `scripts/same-traces`. That is impossible: the copies differed in when a
+I first wanted to keep every trace as it was, and prove the move with `scripts/checks/same-traces`. That is impossible: the copies differed in when a
 report is sent, which moves every seed.
 
 **Still in the daemon alone**, and so not simulated: dialling, the dossier and the checks against a ledger that has gone back, recipes, and all that

@@ -78,7 +78,7 @@ The simulator's `archive` story now rots the archive's files, and ends with ever
 `swarmweave lab sim --story archive --seed 1200000 --seeds 3000` had not been run before. Every story that reached its end had the
 last step in the archive, and 2,998 passed. In 1200864 a joiner misses a step, as below. In 1202615 a step goes by wrong weights,
 though a peer that was then wiped had shown the true ones. The simulator catches both bugs that were planted here, and
-`scripts/audit/run archive` held twice. How long parting takes with a large state, or over slow links, has not been measured.
+`scripts/checks/audit/run archive` held twice. How long parting takes with a large state, or over slow links, has not been measured.
 
 ## What is left
 

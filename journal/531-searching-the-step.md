@@ -2,8 +2,8 @@
 
 Both are in `internal/lab/stepsim`, run the real cores of [530](530-the-new-step.md), and share one judge. [600](600-breaking-the-step.md) has a third test, by a second reader.
 
-    scripts/search step
-    scripts/search step --plant
+    scripts/checks/search step
+    scripts/checks/search step --plant
     swarmweave lab step --seeds 5000
 
 ## The judge

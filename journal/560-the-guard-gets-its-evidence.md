@@ -49,7 +49,7 @@ A slow ruin can outlast the volunteers' two checkpoints, so a rewind may need an
 
 ## On real processes
 
-`scripts/bad_volunteers.py attacks`, one run each. Steps count from the first bad one. After a pause the script revokes, rewinds if `status` offers that, and resumes.
+`scripts/checks/bad_volunteers.py attacks`, one run each. Steps count from the first bad one. After a pause the script revokes, rewinds if `status` offers that, and resumes.
 
 | Run | Fault | Before: named, final loss | Now: named, what followed, final loss |
 | --- | --- | --- | --- |

@@ -7,7 +7,7 @@
 One process reads, packs and writes. Forked workers tokenize batches of 262,144 characters, and their results are taken in order, so the bytes are those of one core, and of the build before.
 The tokenizer's own threads were not enough, as every token then passed through Python's one lock.
 
-`scripts/shard_speed.py`, on 16 cores of a quiet EPYC, with SmolLM2's tokenizer and Python's library as the text. "Alone" is its quickest call, `encode_batch_fast`, on text in memory.
+`scripts/benchmarks/shard_speed.py`, on 16 cores of a quiet EPYC, with SmolLM2's tokenizer and Python's library as the text. "Alone" is its quickest call, `encode_batch_fast`, on text in memory.
 
 | Millions of tokens a second | 100 MB | 1 GB |
 | --- | --- | --- |

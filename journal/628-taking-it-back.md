@@ -12,9 +12,10 @@ The layout of that table is from public logs. **No game and no real driver was t
 
 ## Measured
 
-`scripts/pauses.py --volunteers 12`, once, on a loaded machine: four of twelve PyTorch volunteers paused 100 times in 327 steps. A trainer had ended after **1.5 s** in the median, and 3.1 s at most. No step aborted, or lacked a microbatch.
+`scripts/checks/pauses.py --volunteers 12`, once, on a loaded machine: four of twelve PyTorch volunteers paused 100 times in 327 steps. A trainer had ended after **1.5 s** in the median, and 3.1 s at most. No step aborted, or lacked a microbatch.
+Again at `b0213d0a`, where a trainer saves at a pause, at a load of 13 to 52 on 32 cores: 100 pauses in 300 steps, **1.3 s** in the median and 2.7 s at most, and no step aborted or short. Its model is tiny, so saving takes no time.
 
 ## Not built
 
-The trainer saves nothing at a pause. It comes back from the newest checkpoint on its disk, and the results since. Where the state is large only some members have one, and the others fetch it.
+[It saves now](813-back-from-a-pause.md). At first the trainer saved nothing at a pause. It comes back from the newest checkpoint on its disk, and the results since. Where the state is large only some members have one, and the others fetch it.
 In the real job, five minutes' results weigh about as much as a state.

@@ -46,7 +46,7 @@ The honest ones are in `test_slopes.py`: experts, batch norm, straight-through, 
 Small Llamas, Mixtrals and GPT-2s, cut in three, passed every check, and a negated stage stopped at its first in 27 of 27 cases, in the stage that had the fault.
 A check cost them 4 or 5 forward passes, so one in 133 or 167 microbatches is checked. A model that bends its gradient cost 9 to 80, and is checked that much less often.
 
-On real processes, `scripts/bad_volunteers.py attacks --peers 6 --stages 2 --noise 0.05 --steps 150 --turn 50`, one run each:
+On real processes, `scripts/checks/bad_volunteers.py attacks --peers 6 --stages 2 --noise 0.05 --steps 150 --turn 50`, one run each:
 
 | From step 50, one member | Its gradients that counted | Final loss |
 | --- | --- | --- |
@@ -64,7 +64,7 @@ A first version called the loss again, and broke a test whose loss kept a count.
 - **A fault that begins in mid-run counts until the next check,** about 170 of that trainer's microbatches, or longer after a check that found no slope. Until a microbatch is computed twice, its gradient is in no way compared with anything, so only checking them all would end this, at 2.7 times the work.
 - **A gradient that is wrong, but still points downhill,** or is scaled inside the pass. `0.1 * x + 0.9 * x.detach()` is such a pass, and is how GLM shrinks its embeddings' gradient. The trainer's own numbers are the same whether the run's other trainers have that line or not.
   So is any fault that bends only some layers. Such a member trains [another function](583-only-the-published-code.md), as one with a negated loss does, whose gradient is true. Published code rules those scripts out, and the guard stops sizes of over 5 times.
-  **For these, a second machine's computation could tell, so they are a choice and no impossibility.**
+  **For these, a second machine's computation could tell, so they are a choice and no impossibility.** [It has since been made otherwise](741-a-known-answer.md).
 - **In bfloat16 weights, zeros mostly give no evidence,** as rounding hides a random direction's slope. The guard names zeros.
 - A check that fails, as for want of memory for a copy of the weights, only logs a warning.
 - Only `Stage` has the check: no data-parallel wrapper does, nor a client of one's own.

@@ -27,7 +27,7 @@ A false "repeatable" is a wrong answer: a repairer would use the gradient of ano
 - The module has no generator among its attributes.
 - Its first such pass has come out the same a second time. That finds a generator in a closure, or a counter.
 
-A generator that is hidden in a closure, and that changes only a few passes, still gets by. A sketch of the output that comes back with the gradient would find it, but under overlap every repairer's output differs anyway.
+A generator that is hidden in a closure, and that changes only a few passes, got by that. [A sketch of the output now comes back with the gradient](740-a-repeated-pass-proves-itself.md).
 
 ## Weights that change amid a step
 
@@ -52,7 +52,7 @@ A ring's repair is in the suite. Two machines of two trainers each were tried on
 
 ## With overlap
 
-A repairer computes at its own guess, with the gradient that was made for the lost trainer's output. `scripts/repaired_overlap.py` trains the examples' model in two stages of three. In every second step one trainer loses both its steps' work, just before it contributes. All runs of a length have the same count of tokens.
+A repairer computes at its own guess, with the gradient that was made for the lost trainer's output. `scripts/experiments/repaired_overlap.py` (last in `9f8a26ab`) trains the examples' model in two stages of three. In every second step one trainer loses both its steps' work, just before it contributes. All runs of a length have the same count of tokens.
 
 | Steps | Seed | Held-out loss, calm | With repairs | Cells repaired |
 | --- | --- | --- | --- | --- |

@@ -19,6 +19,8 @@ After a crash or a reboot there is no note, and [the old argument](bugs/two-of-t
 
 ## Two waits that stay
 
+[A second reading](801-waits-that-end.md) bore the first argument out, and ended the second wait for pipelines.
+
 **A missed audit.** To check step *n*, the script needs every result since its last state. Volunteers' disks are finite, so for any bound there is an absence that passes it, and the results are then gone.
 Take one history in which the volunteers' checkpoint is right, and one in which they agreed on a wrong one meanwhile. The archive gets a well-formed state from the same keys in both. Whether to trust them is the organiser's choice, and running the script said that she did not.
 The bound of 2 GiB was 26 steps of the real job, or about one reboot. It is now also up to 96 steps within the room of four states, which by arithmetic is 96 steps there, and 7.8 GB.

@@ -3,7 +3,7 @@
 ## The problem
 
 Tokens a second say nothing of what a model learns. Earlier trials had bytes for tokens, no look-ahead, and one rate for all tensors.
-[`scripts/learning`](../scripts/learning) races in one process, with all the replicas, their look-aheads, the coding's noise as Gaussian noise, and lost residuals.
+[`scripts/experiments/learning`](../scripts/experiments/learning) races in one process, with all the replicas, their look-aheads, the coding's noise as Gaussian noise, and lost residuals.
 [Every race](700-races.jsonl) is a line there, with the settings that differ from `setting.py`'s.
 
 The text is the sources of Debian's `linux-doc-6.1` without its translations, and of `python3.11-doc`: 32 MB. The tokenizer is a byte-level BPE that is trained on it.

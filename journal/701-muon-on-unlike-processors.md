@@ -6,7 +6,7 @@ Muon orthogonalises in bfloat16, and each kind of processor sums those products 
 
 ## The trial
 
-`scripts/learning/unlike.py muon` takes 2,000 steps on real processes, with overlap, and a rate that falls in a line to zero. One trainer has AMX, one AVX2, and one with plain AVX-512 joins halfway. The archive's script replays with scalar kernels.
+`scripts/experiments/learning/unlike.py muon` takes 2,000 steps on real processes, with overlap, and a rate that falls in a line to zero. One trainer has AMX, one AVX2, and one with plain AVX-512 joins halfway. The archive's script replays with scalar kernels.
 
 Nobody was refused as diverged, and no step aborted. But **two computations of a checkpoint disagreed**, at steps 1,952 and 2,000, and had to be replayed. An objection of the archive's would pause a run.
 

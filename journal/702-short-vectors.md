@@ -32,7 +32,7 @@ These are tuning losses of [the small Llama](700-racing-to-a-loss.md) at 32 time
 
 **On real processes it took 0.6 of Muon's time for a better loss, or about half for the same, so the aim is missed there. Reckoned for larger models, it takes about a quarter.** It wins in both, so it is in the product.
 
-`scripts/learning/lines.py` trained the small Llama with the product's wrapper, on the six lines of `home-6`, without overlap or churn. There was one run of each, side by side.
+`scripts/experiments/learning/lines.py` trained the small Llama with the product's wrapper, on the six lines of `home-6`, without overlap or churn. There was one run of each, side by side.
 The machine's load was near 80 for the first eleven minutes, and up to 600 later. The lab found over 1% of the packets late, so **these times are rough**.
 
 | | Steps | Tokens a step | Final loss | A step in those eleven minutes, s | At that pace, s | A step over the whole run, s |
@@ -60,7 +60,7 @@ Local steps were not raced again: earlier trials gave them 0.35 of AdamW's effic
 | Option | |
 | --- | --- |
 | A flag of the wrapper, around the script's optimizer | The bases would need their own place in saves, seals, sketches, editions and both makings of an update. And the script's momentum would spoil it. |
-| **An optimizer, `ShortVectors`, in the wrapper's list** | The bases are its state, so all of those are as they were. A `Part` takes it too, once a stage keeps residuals for its contributions. |
+| **An optimizer, `ShortVectors`, in the wrapper's list** | The bases are its state, so all of those are as they were. |
 
 - **Unlike processors.** A basis follows from one result. A fixed pattern fills the directions that a result lacks, and the small inverse root is in float64. In `unlike.py short`, 2,000 steps had no refusal and no disagreement, and ended 1.9e-7 apart.
 - **Counted once.** A hand-in has a name, and its residual is kept only if the reply lists that. An abort or a drop leaves the old one. If the outcome is unknown, the residual goes, as it does at a refusal, a rollback, an edition, or after 40 steps away.
@@ -71,4 +71,4 @@ Local steps were not raced again: earlier trials gave them 0.35 of AdamW's effic
 
 ## What is left
 
-`Stage` and `DiLoCo` decline it. The product's own code has not run on a GPU. The ready trainer gives it one rate, where the ends want more. A joiner still fetches dense weights: 5 GB for 1.3B parameters.
+[A pipeline takes it too](790-short-vectors-in-a-pipeline.md), and `DiLoCo` declines it. A joiner still fetches dense weights: 5 GB for 1.3B parameters.

@@ -19,7 +19,7 @@ With lengths in tokens, the rate is a function of the microbatches so far. Witho
 
 ## The check
 
-`scripts/life/pretraining.py` trains a tiny Llama from scratch in a ring of two stages, on two Parquet sources, with Muon and steps of 2, 4 and then 8 microbatches. While it is paused, the coordinator and both volunteers are killed, and an edition changes the mixture and orders the decay.
+`scripts/checks/life/pretraining.py` trains a tiny Llama from scratch in a ring of two stages, on two Parquet sources, with Muon and steps of 2, 4 and then 8 microbatches. While it is paused, the coordinator and both volunteers are killed, and an edition changes the mixture and orders the decay.
 In its first run, all 68 steps' losses in `history` were within 0.004% of one plain process's, and both held-out losses were 2.9673. That process has its own sizes and rates, but takes a microbatch's samples from the trainer's `Job`.
 
 A data-parallel step has only about its size, so there the schedule follows the planned tokens. Three trainers with targets of 12, 24 and 48 samples, on a loaded machine, had steps of 6 to 23, 16 to 33 and 37 to 68. In all they took 756 samples, and 762 with overlap, where the plan has 732.

@@ -6,7 +6,7 @@ on 3.7M parameters and 8 peers, with a model of the coder. Does it hold for the 
 
 ## The trial
 
-[`scripts/precision`](../scripts/precision) has it all, and [every run's losses](../docs/benchmarks/precision.jsonl) are kept.
+`scripts/experiments/precision` (last in `9f8a26ab`) has it all, and [every run's losses](../docs/benchmarks/precision.jsonl) are kept.
 
 - A transformer of 10,239,360 parameters: 4 blocks of width 384, 4,096 byte-pair tokens, and a context of 32.
 - Webster's dictionary (`dict-gcide`), 12.3M tokens. 131,072 are held out, and a run sees each of 11.2M others once.

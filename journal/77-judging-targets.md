@@ -91,7 +91,7 @@ that peer's machine, where it used to join another peer on one disk.
 
 ## Two more coders
 
-The judge and the simulator share [one coder](../internal/lab/reference), and the audit has [another](../scripts/audit/coding.py) that multiplies
+The judge and the simulator share [one coder](../internal/lab/reference), and the audit has [another](../scripts/checks/audit/coding.py) that multiplies
 by the whole matrix. Both were written from [the document](../docs/coding.md) alone, and agreed with its examples and with the product at the first try.
 That is the gain of a rotation in integers: the order of the sums does not matter, so the three need not be alike to agree. One later change, the random rounding
 of scales, was made in all three by the coder's author, and read against the document afterwards.

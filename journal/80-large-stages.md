@@ -6,7 +6,7 @@ again within 10 s of that death.
 
 **Where it stands.** Both times are met in all four runs. Every step committed in three; **in one, a step of 96 was not seen to commit.**
 [Journal 94](94-tenure-nat-and-the-crowd.md#the-crowds-lost-step) goes on from there.
-These are of `scripts/crowd 10000 8 ROUNDS` on one otherwise idle machine of 32 cores, half of which it uses:
+These are of `scripts/benchmarks/crowd 10000 8 ROUNDS` on one otherwise idle machine of 32 cores, half of which it uses:
 
 | Commit | Steps committed | Commit: median / p99, s | From the death: first / last stage, s | Leader: cores, mean / busiest second | MB |
 | --- | --- | --- | --- | --- | --- |

@@ -7,7 +7,7 @@ its loss. [Pipelines of Hugging Face models](70-hugging-face-pipelines.md) had n
 
 ## The race
 
-`scripts/training-race/run.py` trains the examples' language model, with 1.3M parameters, on `scenarios/unequal-8.yaml`:
+`scripts/benchmarks/training-race/run.py` trains the examples' language model, with 1.3M parameters, on `scenarios/unequal-8.yaml`:
 eight peers on three continents, with uplinks of 10 to 300 Mbit/s. The gradients are real. Each batch is then held to
 0.1 to 1 s, so that this machine's processors do not matter. The swarm computes its 320 samples in 4.3 s, and the slowest
 uplinks need 4.4 s for a gradient. Both systems get the same loop, first weights, data and float32. A separate process
@@ -77,7 +77,7 @@ is about 9% above, as the round is a little longer than the computing.
 
 ## A Llama in 8 stages
 
-`scripts/llama.py` runs 16 volunteers with uplinks of 40 to 300 Mbit/s, an archive and a target, behind the lab's links. One
+`scripts/checks/llama.py` runs 16 volunteers with uplinks of 40 to 300 Mbit/s, an archive and a target, behind the lab's links. One
 volunteer is killed in step 4, and another joins. **It was [only later](95-three-states.md) run at 1.3B parameters.** By the figures below that needed
 about 60 GB of memory and 110 GB of disk on one machine, and ours had 43 GB of disk.
 

@@ -80,7 +80,7 @@ cut than the outline knows of. In those of large stages, it keeps to fewer owner
 
 ## The crowd's lost step
 
-One run of [`scripts/crowd`](80-large-stages.md) saw 95 of 96 steps commit, and its logs were not kept. The made-up volunteers went home 10 s after the last round
+One run of [`scripts/benchmarks/crowd`](80-large-stages.md) saw 95 of 96 steps commit, and its logs were not kept. The made-up volunteers went home 10 s after the last round
 opened. So that round alone had a time limit, while a chain of deaths had drawn an earlier one out to 15.7 s without harm.
 
 The deaths of that run follow from its seed, and their stages are chance. Dealt to the stages 2,000 times by the crowd's own rule, they take the last round past 10 s in
@@ -88,7 +88,7 @@ The deaths of that run follow from its seed, and their stages are chance. Dealt 
 cause: the failure itself was not seen again.
 
 The volunteers now stay, and go on dying, for 30 s more. The judge says how many steps needed that, and how long whole steps took.
-These runs of `scripts/crowd 10000 8 6 SEED` had an idle machine of 32 cores, and no step needed the extra time.
+These runs of `scripts/benchmarks/crowd 10000 8 6 SEED` had an idle machine of 32 cores, and no step needed the extra time.
 
 | Seed | Steps committed | Commit: median / p99, s | From the leader's death to the last stage, s | The longest step, s |
 | --- | --- | --- | --- | --- |
@@ -137,7 +137,7 @@ These are the bars that the work of journals 78, 79, 93 and 94 set itself, each 
 | `slowdown-48`: the worst step | 1.6 | 1.54 | The same | Seeds 21 to 23 |
 | 6. A plan and a replan for 640, on 4 cores | 2 s, 1 s | At most 1.22 and 0.70 s | `9ec5731` | `go test ./internal/lab/planning -bench 640 -benchtime 6x -scenarios FOLDER` |
 | Above exhaustive search | 2% | At most 0.2%, in 36 swarms | `bad5145` | `go test ./internal/placement -bench Exhaustive -benchtime 36x` |
-| 7. 10,000 in 8 stages: steps committed, p99 commit, and all stages after the leader's death | All, 2 s, 10 s | 144 of 144, 1.08 s, 5.0 s | by `5b2bb90` | `scripts/crowd 10000 8 6 SEED`, seeds 1 to 3 |
+| 7. 10,000 in 8 stages: steps committed, p99 commit, and all stages after the leader's death | All, 2 s, 10 s | 144 of 144, 1.08 s, 5.0 s | by `5b2bb90` | `scripts/benchmarks/crowd 10000 8 6 SEED`, seeds 1 to 3 |
 
 The benchmark of the sixth also shows a weakness. Its replans are predicted 10 to 12% slower than fresh plans, where they once were 2.7% at most. They idle about 295 of 608
 peers, as their first plan did, and the fresh ones idle about 233 and give 165 leads. The cutoff for idling is chosen before any lead is given, so the choice cannot see that gain.

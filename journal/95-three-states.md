@@ -39,7 +39,7 @@ There is no room to spare. While somebody catches up, or the archive lags, a dis
 
 ## The Llama
 
-`scripts/llama.py` trained 1,345,423,360 parameters in 8 stages of 2 replicas, behind uplinks of 40 to 300 Mbit/s on three continents, with a target of 15 s and
+`scripts/checks/llama.py` trained 1,345,423,360 parameters in 8 stages of 2 replicas, behind uplinks of 40 to 300 Mbit/s on three continents, with a target of 15 s and
 8 microbatches of 128 tokens. **The optimizer is Adafactor, and the archive started only after the last step.** With AdamW, two snapshots on every peer would alone take 65 GB,
 and we had 40 for everything. An archive that ran all along would have added about 20. The run's disks held 36 GB at their fullest, and the first weights' file was in memory.
 

@@ -40,7 +40,7 @@ The two now share everything but the optimizer that guesses, and DiLoCo needs on
 
 ## The race again
 
-`scripts/training-race/run.py` is as [before](81-training-behind-the-labs-links.md#the-race), but goes on to a second loss, and
+`scripts/benchmarks/training-race/run.py` is as [before](81-training-behind-the-labs-links.md#the-race), but goes on to a second loss, and
 Swarmweave has the same optimizer settings with overlap and without. On an otherwise idle machine of 32 cores, each seed took the first three ways in turn,
 in another order. The three seeds and the last row ran side by side, and at most 0.28% of the packets were late.
 

@@ -308,7 +308,17 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Racing to a loss](700-racing-to-a-loss.md)
 - [Muon on unlike processors](701-muon-on-unlike-processors.md)
 - [Short vectors](702-short-vectors.md)
+- [Short vectors in a pipeline](790-short-vectors-in-a-pipeline.md)
+- [A race on real lines](791-a-race-on-real-lines.md)
+- [`plan` compares designs](792-plan-compares.md)
 - [Attacking the answers](730-attacking-the-answers.md)
+- [A repeated pass proves itself](740-a-repeated-pass-proves-itself.md)
+- [The same bits, or a whole trip](905-the-same-bits-or-a-whole-trip.md)
+- [A known answer](741-a-known-answer.md)
+- [A precedent](906-a-precedent.md)
+- [Narrower margins](907-narrower-margins.md)
+- [A stage of two](908-a-stage-of-two.md)
+- [What the checks cost](742-what-the-checks-cost.md)
 - [Reading the replaced tests](731-reading-the-replaced-tests.md)
 - [The new step with 640 volunteers](626-the-new-step-at-640.md)
 - [The run's history](720-the-runs-history.md)
@@ -318,6 +328,43 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A quick start](680-a-quick-start.md)
 - [Placing for runs of microbatches](681-placing-for-runs.md)
 - [One scheduler for an uplink, and grants for a downlink](682-one-scheduler.md)
+- [The order of parcels, and what each neighbour is assured](770-the-order-of-parcels.md)
+- [Where the links stand: the real job, plain averaging, ten drawn pipelines](771-where-the-links-stand.md)
+- [Every volunteer works](780-every-volunteer-works.md)
+- [Placing by the slowest stage](781-placing-by-the-slowest-stage.md)
 - [The storms of the new step](710-the-storms-of-the-new-step.md)
 - [A corpus that takes days](627-a-corpus-that-takes-days.md)
 - [Taking the GPU back](628-taking-it-back.md)
+- [One person, one voice](810-one-person-one-voice.md)
+- [Credit that a volunteer can see](811-credit.md)
+- [Months in an hour](800-months-in-an-hour.md)
+- [Waits that end by themselves](801-waits-that-end.md)
+- [The truth before joining](812-the-truth-before-joining.md)
+- [Back from a pause](813-back-from-a-pause.md)
+- [A cheaper lab, and why it was late](760-a-cheaper-lab.md)
+- [Parcels on disk](761-parcels-on-disk.md)
+- [Activations in shared memory](762-activations-in-shared-memory.md)
+- [Slices do not follow the processor](763-no-slices-by-processor.md)
+- [A quicker `shard`](814-a-quicker-shard.md)
+- [One volunteer's fault, and no abort](750-one-fault-no-abort.md)
+- [A second reading of the new rules](835-a-second-reading.md)
+- [The storms of the repairs](830-the-storms-of-the-repairs.md)
+- [The last storms of 0.3.0, and the table of promises](915-the-last-storms.md)
+- [The README's model to its export, and the old proofs of waits](840-the-real-model-and-the-old-waits.md)
+- [The real job at true size](820-the-real-job-at-true-size.md)
+- [All 640 at work](821-all-640-at-work.md)
+- [The last runs of 640](945-the-last-runs-of-640.md)
+- [Seating all 640](946-seating-all-640.md)
+- [The bars of faults, on the final code](947-the-bars-of-faults.md)
+- [Work ahead that was thrown away](900-work-ahead-thrown-away.md)
+- [Level disks, and the wait for an audit](970-the-last-gaps-of-a-long-run.md)
+- [A large state at a pause](971-a-large-state-at-a-pause.md)
+- [`shard` on sixteen cores](972-shard-on-sixteen-cores.md)
+- [The old proofs, and the old programs](973-the-old-proofs-and-programs.md)
+- [A manual for newcomers](920-a-manual-for-newcomers.md)
+- [The figures of earlier builds](935-the-figures-of-earlier-builds.md)
+- [Measuring anew: the rivals, and plain averaging](936-measuring-anew.md)
+- [Cheaper checks](937-cheaper-checks.md)
+- [The races on real lines](960-the-races-on-real-lines.md)
+- [What the races found](961-what-the-races-found.md)
+- [Why the conductor stays large](925-why-the-conductor-stays-large.md)

@@ -1,4 +1,4 @@
-# Sixteen volunteers, a latecomer and an organiser, for scripts/llama.py, which makes the run and plays its faults.
+# Sixteen volunteers, a latecomer and an organiser, for scripts/checks/llama.py, which makes the run and plays its faults.
 name: llama-16
 seed: 18
 network:

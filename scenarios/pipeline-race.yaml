@@ -1,4 +1,4 @@
-# The real job in small, for scripts/pipeline-race, which makes the run. A stage has a fiftieth of the real one's
+# The real job in small, for scripts/benchmarks/pipeline-race, which makes the run. A stage has a fiftieth of the real one's
 # parameters, so each link has a fiftieth of its rate, and the times are true. One core then computes a step's share
 # in about the time that a volunteer's GPU does.
 name: pipeline-race

@@ -1,4 +1,4 @@
-# Eight trainers whose compute differs tenfold, for scripts/training-race. The slowest uplinks have one of the fastest
+# Eight trainers whose compute differs tenfold, for scripts/benchmarks/training-race. The slowest uplinks have one of the fastest
 # processors and one of the slowest. The vector is that script's model.
 name: unequal-8
 seed: 18

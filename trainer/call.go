@@ -30,10 +30,12 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 
 	request.State, request.History, request.Sketch, request.Output = c.State, c.History, c.Sketch, c.Output
 	request.Folder, request.Checks = c.Folder, c.Checks
+	rooms := share(conn, &request)
+	defer rooms.close()
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
 		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
 	}
-	peer := newLine(conn)
+	peer := newLine(conn, rooms)
 	if request.Contributes && !request.Idle {
 		beating, stop := context.WithCancel(ctx)
 		defer stop()
@@ -49,6 +51,7 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 		case reply.Error != nil:
 			return reply, reply.Error
 		case reply.Event == "":
+			rooms.isOver = true
 			return reply, nil
 		case c.OnEvent != nil:
 			c.OnEvent(reply)

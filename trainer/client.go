@@ -112,6 +112,12 @@ func (c Client) Save(ctx context.Context, input string) error {
 	return err
 }
 
+// SavePrivately is Save for a trainer that `swarmweave volunteer` has interrupted. Its next start need then fetch no state.
+func (c Client) SavePrivately(ctx context.Context, input string) error {
+	_, err := c.call(ctx, Request{Op: OpSave, Input: input, Private: true}, nil)
+	return err
+}
+
 // CatchUp returns what brings the client's State, which may be nil, nearer to its stage's: a State to load,
 // or the next step's Receipt with the Result to apply (none if it aborted). Call it until the reply is Current.
 func (c Client) CatchUp(ctx context.Context) (Reply, error) {

@@ -28,17 +28,20 @@ type message struct {
 	err           error
 	head          Answer
 	input, output []byte
+	buffer        []byte // for one of those that is in no room
+	room          Room   // for the output, unless it is empty
+	rooms         *rooms
 	readIn        time.Duration
 }
 
-// messages keeps the inputs' buffers from task to task.
+// messages keeps the buffers from task to task.
 var messages = sync.Pool{New: func() any { return new(message) }}
 
-func newLine(conn net.Conn) *line {
+func newLine(conn net.Conn, rooms *rooms) *line {
 	incoming := bufio.NewReader(conn)
-	l := &line{read: func() *message { return readMessage(incoming) }, do: (*message).do, conn: conn}
+	l := &line{read: func() *message { return readMessage(incoming, rooms) }, do: (*message).do, conn: conn}
 	l.answer = func(m *message) {
-		m.head.Bytes = len(m.output)
+		m.head.Bytes, m.head.Lent = len(m.output), rooms.lend()
 		l.write(m.head, m.output)
 		messages.Put(m)
 	}
@@ -80,9 +83,8 @@ func (l *line) next(pass Pass) (Reply, error) {
 
 // workAhead has the line read and answer beside the passes, and tell the peer so.
 func (l *line) workAhead(device sync.Locker, hangUp func()) (stop func()) {
-	const mostTasks = 12 // that a peer gives ahead
 	var beside sync.WaitGroup
-	read, answer, inbox, outbox := l.read, l.answer, make(chan *message, mostTasks), make(chan *message, mostTasks)
+	read, answer, inbox, outbox := l.read, l.answer, make(chan *message, MostTasksAhead), make(chan *message, MostTasksAhead)
 	beside.Go(func() {
 		defer close(inbox)
 		for ok := true; ok; {
@@ -102,8 +104,8 @@ func (l *line) workAhead(device sync.Locker, hangUp func()) (stop func()) {
 		defer device.Unlock()
 		began := time.Now()
 		m.do(pass)
-		m.input = append(m.input[:0], m.output...) // the next pass may write over the output
-		m.output, m.head.TookS, m.head.BesideS = m.input, time.Since(began).Seconds(), 2*m.readIn.Seconds()
+		m.ownOutput() // the next pass may write over it
+		m.head.TookS, m.head.BesideS = time.Since(began).Seconds(), 2*m.readIn.Seconds()
 	}
 	return func() {
 		hangUp()
@@ -115,23 +117,68 @@ func (l *line) workAhead(device sync.Locker, hangUp func()) (stop func()) {
 	}
 }
 
-func readMessage(incoming *bufio.Reader) *message {
+func readMessage(incoming *bufio.Reader, rooms *rooms) *message {
 	text, err := incoming.ReadBytes('\n')
 	began, m := time.Now(), messages.Get().(*message)
-	if *m = (message{input: m.input, err: err}); err == nil {
+	*m = (message{buffer: m.buffer, rooms: rooms, err: err})
+	if err == nil {
 		m.err = json.Unmarshal(text, &m.Reply)
 	}
 	if m.err == nil && m.Task != nil {
-		m.input = slices.Grow(m.input[:0], m.Task.Bytes)[:m.Task.Bytes]
-		_, m.err = io.ReadFull(incoming, m.input)
+		m.err = m.readInput(incoming)
 	}
 	m.readIn = time.Since(began)
 	return m
 }
 
+func (m *message) readInput(incoming *bufio.Reader) (err error) {
+	if m.input, err = m.rooms.receive(m.Task); err != nil || m.Task.Room != nil {
+		return err
+	}
+	m.buffer = slices.Grow(m.buffer[:0], m.Task.Bytes)[:m.Task.Bytes]
+	m.input = m.buffer
+	_, err = io.ReadFull(incoming, m.input)
+	return err
+}
+
+// outputRoom is Task.Output.
+func (m *message) outputRoom(count int) []byte {
+	m.rooms.free(m.room)
+	m.room = m.rooms.take(count)
+	if m.room.Bytes == 0 {
+		return make([]byte, count)
+	}
+	return m.rooms.bytes(m.room)[:count]
+}
+
+// shareOutput moves the output into a room if there is one, and frees the input's.
+func (m *message) shareOutput() {
+	if room := m.rooms.bytes(m.room); len(m.output) == 0 || len(room) == 0 || &room[0] != &m.output[0] {
+		other := m.room
+		m.room = m.rooms.take(len(m.output))
+		copy(m.rooms.bytes(m.room), m.output)
+		if m.room.Bytes == 0 && (m.Task.Room != nil || other.Bytes > 0) {
+			m.ownOutput() // it may be a part of either room
+		}
+		m.rooms.free(other)
+	}
+	if m.room.Bytes > 0 {
+		m.head.Room, m.output = &Room{m.room.At, len(m.output)}, nil
+	}
+	if m.Task.Room != nil {
+		m.rooms.free(*m.Task.Room)
+	}
+}
+
+func (m *message) ownOutput() {
+	m.buffer = append(m.buffer[:0], m.output...)
+	m.output = m.buffer
+}
+
 func (m *message) do(pass Pass) {
 	m.Task.Measured = func(size float64) {
-		if m.head.InputSize = size; !(size <= math.MaxFloat32) { // JSON has no NaN and no infinity
+		m.head.InputSize = size
+		if !(size <= math.MaxFloat32) { // JSON has no NaN and no infinity
 			m.head.InputSize = math.MaxFloat32
 		}
 	}
@@ -141,5 +188,9 @@ func (m *message) do(pass Pass) {
 	m.Task.Refuse = func() { m.head.Refused = true }
 	m.Task.Weightless = func() { m.head.Weightless = true }
 	m.Task.Code = func(tensors ...Coded) { m.head.Coded = slices.Clone(tensors) }
-	m.output = pass(m.Event, *m.Task, m.input)
+	m.Task.Output = m.outputRoom
+	task := *m.Task
+	task.Bytes = len(m.input)
+	m.output = pass(m.Event, task, m.input)
+	m.shareOutput()
 }

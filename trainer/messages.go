@@ -19,6 +19,8 @@ const (
 	OpRecipe = "recipe"
 	// OpDeal asks for places in the run's stream of samples, which no other trainer is given.
 	OpDeal = "deal"
+	// OpCompare holds the trainer's answer to a common question against those of its stage's others.
+	OpCompare = "compare"
 	// OpSave gives the peer the trainer's state to keep.
 	OpSave = "save"
 	// OpCatchUp asks for what brings the trainer's state nearer to its stage's.
@@ -64,6 +66,10 @@ type Request struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
 	Output string `json:"output,omitempty"`
+	// Shares, with a request for microbatches, says that Output is memory for the tasks' inputs and outputs: see Room.
+	// Lent has the first rooms for inputs.
+	Shares bool   `json:"shares,omitempty"`
+	Lent   []Room `json:"lent,omitempty"`
 	// Folder is the absolute path at which the trainer sees the peer's folder. Replies then name files by it. It is optional.
 	Folder string `json:"folder,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
@@ -81,6 +87,8 @@ type Request struct {
 	Sketch []SketchPart `json:"sketch,omitempty"`
 	// Last, with a catch_up, says that the trainer has done its last step. It is then given only what a checkpoint needs of it.
 	Last bool `json:"last,omitempty"`
+	// Private, with a save, says that the state is only for this machine's next start. Only a peer that is leaving takes one.
+	Private bool `json:"private,omitempty"`
 	// Recipe has any number of stages. With none, the request only asks about the run.
 	Recipe []Recipe `json:"recipe,omitempty"`
 	// Code, with a recipe, is the value of CodeVariable.
@@ -92,6 +100,9 @@ type Request struct {
 	// Description says what turns them into samples. It must be the run's first for that Dataset, which is any name.
 	Dataset     string `json:"dataset,omitempty"`
 	Description string `json:"description,omitempty"`
+
+	// Probe goes with OpCompare. Step is then that in which its answer was computed.
+	Probe *Probe `json:"probe,omitempty"`
 }
 
 // IsStreamed reports whether bytes follow the request.
@@ -162,6 +173,7 @@ type Reply struct {
 	// Zeros says that Result has zeros in place of what the receipt names, which is not finite or is over the run's bound.
 	Zeros bool `json:"zeros,omitempty"`
 
+	Finding *Finding `json:"finding,omitempty"`
 	// Dealt is the place after the last of those that the trainer asked for.
 	Dealt uint64 `json:"dealt,omitempty"`
 
@@ -246,8 +258,14 @@ type Status struct {
 	TrainerAwayS float64 `json:"trainer_away_s,omitempty"`
 	// TrainerMissedSteps have committed in its stage since its last call.
 	TrainerMissedSteps uint64 `json:"trainer_missed_steps,omitempty"`
+	// AwaitsTrainer says that no trainer has made a call yet, but for status.
+	AwaitsTrainer bool `json:"awaits_trainer,omitempty"`
+	// StateOnDisk says that the peer's disk has a checkpoint and every result since, so that to kill the trainer loses nothing.
+	StateOnDisk bool `json:"state_on_disk,omitempty"`
 	// LearningRateFactor is the organiser's for Step, if there is one. It is for local steps.
 	LearningRateFactor float64 `json:"learning_rate_factor,omitempty"`
+	// Protocol is the version in which Step goes on.
+	Protocol int `json:"protocol,omitempty"`
 	// NeedsLoss says that the run's guard is to have a Loss with every gradient.
 	NeedsLoss bool `json:"needs_loss,omitempty"`
 	// Paused says that the organiser holds the run before Step, and Stopped that it has ended there.
@@ -366,6 +384,13 @@ type Task struct {
 	// Before counts the microbatches of all earlier steps, as the organiser may change how many a step has.
 	Before uint64 `json:"microbatches_before,omitempty"`
 	Bytes  int    `json:"bytes"`
+	// Shares says that the peer has taken the request's memory. Room, if set, has the input in place of Bytes, and is the
+	// trainer's again. So are the rooms that begin at Freed.
+	Shares bool  `json:"shares,omitempty"`
+	Room   *Room `json:"room,omitempty"`
+	Freed  []int `json:"freed,omitempty"`
+	// Output is for a Pass to get memory for its output, which spares a copy. It is nil in a peer.
+	Output func(bytes int) []byte `json:"-"`
 	// MostBytes bounds an answer with nothing Coded. A neighbour's input may lead to a longer one.
 	MostBytes int `json:"most_bytes,omitempty"`
 	// MostSize, unless it is 0, bounds the input's size: the mean magnitude of its values. Give up a microbatch that is larger.
@@ -394,6 +419,9 @@ const AliveEvery = time.Second
 // An Answer ends a task. Its line is followed by Bytes of output.
 type Answer struct {
 	Bytes int `json:"bytes"`
+	// Room, once a task has said Shares, may have the output in place of Bytes. Lent has more rooms for inputs.
+	Room *Room  `json:"room,omitempty"`
+	Lent []Room `json:"lent,omitempty"`
 	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
 	InputSize float64 `json:"input_size,omitempty"`
 	Coded     []Coded `json:"coded,omitempty"`
@@ -407,6 +435,9 @@ type Answer struct {
 	BadInput bool `json:"bad_input,omitempty"`
 	// Refused says that the pass's own numbers were not finite, and that the sum may be spoilt.
 	Refused bool `json:"refused,omitempty"`
+	// OtherOutput says that a backward pass was not made, as its gradient is that of an output unlike this trainer's.
+	// The forward pass was called Repeatable and is still kept, and a gradient that is made for it follows.
+	OtherOutput bool `json:"other_output,omitempty"`
 	// Weightless says that it is done, and adds nothing in any stage, as when it is held out.
 	Weightless bool `json:"weightless,omitempty"`
 	// TookS is how long the pass took, and BesideS how long its input and output spent in the trainer's other threads.

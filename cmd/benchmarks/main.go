@@ -1,5 +1,5 @@
 // Command benchmarks measures Swarmweave against its baseline, and draws out/benchmarks.md.
-// It is apart from swarmweave, so that volunteers download no plotting library. scripts/benchmarks runs it.
+// It is apart from swarmweave, so that volunteers download no plotting library. scripts/benchmarks/averaging runs it.
 package main
 
 import (

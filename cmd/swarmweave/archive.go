@@ -15,7 +15,7 @@ import (
 )
 
 type archiveFlags struct {
-	Dir string `default:"swarmweave-archive" type:"path" help:"The archive's folder. Allow room for 8 states and 128 vectors of each stage, and as much as you like for older checkpoints."`
+	Dir string `default:"swarmweave-archive" type:"path" help:"The archive's folder. Allow room for 10 states and 128 vectors of each stage, and as much as you like for older checkpoints."`
 }
 
 type archiveCommand struct {
@@ -30,7 +30,7 @@ type archiveCommand struct {
 	HistoryGB *float64 `name:"history-gb" placeholder:"GB" help:"The room for older checkpoints. The default is: half of what the disk has for them."`
 	// Off by default, as the model then rests on the volunteers' word. Give it once the script has missed steps, to have
 	// exports again (journal/325-nobody-wins.md).
-	TrustStep uint64 `placeholder:"N" help:"Export what follows the volunteers' checkpoint of this step, though the script could not audit it."`
+	TrustStep uint64 `placeholder:"N" help:"Export what follows the volunteers' checkpoint of this step, though the script could not audit it. A step beyond the run's end gives that word in advance."`
 	announceFlag
 	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).

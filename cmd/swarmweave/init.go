@@ -74,6 +74,8 @@ type initCommand struct {
 	// (journal/14-measuring-the-pipeline.md).
 	Placement string `group:"Pipeline" default:"planned" enum:"planned,random" help:"Whether peers get their stages by the cost model (planned) or by chance (random)."`
 
+	// Off by default in production: see the flag of `invite`.
+	Shared bool `group:"Invite" help:"In production, print an invite for anybody, as a trial does, and not one for your own machines."`
 	inviteLimits
 	codeKeyFlag
 }
@@ -119,8 +121,15 @@ func (c *initCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "and each other coordinator with the TOKEN from `swarmweave invite --coordinator --dir %s`:\n"+
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
 	}
-	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave volunteer INVITE`, where INVITE is:")
-	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).print(ctx)
+	invite := inviteCommand{Dir: c.Dir, Shared: c.Shared || terms == pb.Terms_TERMS_TRIAL, inviteLimits: c.inviteLimits}
+	if invite.Shared {
+		fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave volunteer INVITE`, where INVITE is:")
+	} else {
+		invite.Person = new("organiser")
+		fmt.Fprintf(os.Stderr, "Give each volunteer an invite of their own, from a list of their names:\n  swarmweave invite --dir %s --persons names.txt\n"+
+			"Your own machines join as the person %q, with `swarmweave volunteer INVITE`, where INVITE is:\n", c.Dir, *invite.Person)
+	}
+	return invite.print(ctx)
 }
 
 func (c *initCommand) terms() pb.Terms {

@@ -15,6 +15,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/namelist"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -25,9 +27,12 @@ type inviteCommand struct {
 	Coordinator bool `xor:"holder" help:"Print instead the secret token with which another coordinator joins. It has no limits."`
 	// Off by default, likewise. Turn it on to keep the run's key off the archive's machine (journal/316-who-can-sign-code.md).
 	Archive bool    `xor:"holder" help:"Print instead the secret with which an archive joins. It cannot sign code or change the run."`
-	Person  *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
+	Person  *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one voice and one credit, and can be revoked together."`
 	Persons string  `xor:"holder" env:"-" type:"path" placeholder:"FILE" help:"Print a CSV table, with such an invite for each name in this file: one on each line, or a table's --column."`
 	Column  string  `env:"-" placeholder:"HEADER" help:"The column of --persons that has the names, if it is a CSV file. The others are printed too."`
+	// Off by default in production, as it voids bans and majorities. Turn it on among people whom you trust. There is no gain
+	// to measure (journal/810-one-person-one-voice.md).
+	Shared bool `help:"Without a person, print one invite for anybody, as a trial does by default. Each machine that joins with it has a voice, and can return after a ban."`
 	inviteLimits
 	newCodeKeyFlag
 }
@@ -74,7 +79,7 @@ func (c *inviteCommand) print(ctx context.Context) error {
 	}
 	personal := func(person string) identity.Invite {
 		own := invite
-		own.Person, own.Ticket = person, token.Authority.SignTicketWithID(identity.PersonID(person), expires, c.Uses)
+		own.Person, own.Ticket = person, token.Authority.SignTicketFor(person, expires, c.Uses)
 		return own
 	}
 	switch {
@@ -91,9 +96,20 @@ func (c *inviteCommand) print(ctx context.Context) error {
 		if err := identity.CheckName(invite.Person); err != nil {
 			return fmt.Errorf("--person needs a name that a peer could have: %w", err)
 		}
+	case !c.Shared && invite.CodeKey != (identity.Pin{}) && !c.isTrial(ctx):
+		return errors.New("a run in production gives each volunteer an invite of their own: " +
+			"give --person NAME, or --persons FILE for a list. If you trust all who may get hold of it, --shared prints one for anybody")
 	}
 	_, err = fmt.Println(invite.Encode())
 	return err
+}
+
+// isTrial is for a run whose code has a key of its own. Few trials' has, so it is false unless the coordinator says otherwise.
+func (c *inviteCommand) isTrial(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var overview observe.Overview
+	return askCoordinator(ctx, c.Dir, page.OverviewPath, &overview) == nil && overview.Terms.Name != "production"
 }
 
 func (c *inviteCommand) readList() (namelist.List, error) {

@@ -1,9 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
-	"github.com/commonweal/swarmweave/internal/lab/check"
+	"github.com/commonweal/swarmweave/internal/lab"
 )
 
 type labCheckCommand struct {
@@ -11,8 +12,8 @@ type labCheckCommand struct {
 	Round uint64 `help:"Judge only this round, and write report-N.json. So several machines can share a large run."`
 }
 
-func (c labCheckCommand) Run() error {
-	report, err := check.Folder(c.Dir, c.Round)
+func (c labCheckCommand) Run(ctx context.Context) error {
+	report, err := lab.Check(ctx, c.Dir, c.Round)
 	if err != nil {
 		return err
 	}

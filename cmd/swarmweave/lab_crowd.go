@@ -11,7 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// labCrowdCommands are the pieces that scripts/crowd puts together on one machine.
+// labCrowdCommands are the pieces that scripts/benchmarks/crowd puts together on one machine.
 type labCrowdCommands struct {
 	Join  crowdJoinCommand  `cmd:"" help:"Run volunteers that move no vectors in a new run, and print their record."`
 	Watch crowdWatchCommand `cmd:"" help:"Measure one coordinator meanwhile, and print its record."`

@@ -41,6 +41,9 @@ type labRunCommand struct {
 	Hosts     []string `group:"On several machines" help:"The machines. Start the same command on each; the first writes the report."`
 	HostIndex int      `group:"On several machines" help:"This machine's place in --hosts, from 0."`
 	HostsPort int      `group:"On several machines" default:"7600" help:"The first of the ports that they use: one, and one more for each machine."`
+	// Off by default, as the run then proves nothing. Set it to free rented machines: a step of the real job at true size
+	// takes the judge minutes of a core (journal/760-a-cheaper-lab.md).
+	Unjudged bool `group:"On several machines" help:"End with the history. Judge it later, on any machine, with 'swarmweave lab check'."`
 }
 
 func (c labRunCommand) Run(ctx context.Context) error {
@@ -66,7 +69,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 		s.SetRounds(*c.Rounds)
 	}
 	return runLab(ctx, lab.Run{
-		Scenario: s, Out: c.Out, Product: c.Product,
+		Scenario: s, Out: c.Out, Product: c.Product, IsUnjudged: c.Unjudged,
 		Handicaps: []string{"--slices", c.Slices, "--placement", c.Placement, "--sharing", c.Microbatches},
 		Machines:  span.Machines{Hosts: c.Hosts, Index: c.HostIndex, Port: c.HostsPort},
 	})

@@ -40,6 +40,7 @@ type volunteerFlags struct {
 	// fixed part of the line free. Their gain was not measured (journal/24-hostile-members.md).
 	UpLimitMbit   float32 `safeguard:"" help:"Never upload faster than this."`
 	DownLimitMbit float32 `safeguard:"" help:"Never download faster than this."`
+	StageMemoryMB uint64  `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: the smallest GPU's, or enough without one."`
 	announceFlag
 }
 
@@ -59,6 +60,7 @@ var errNegativeSpeed = errors.New("speeds cannot be negative")
 func (f volunteerFlags) sharedConfig(log *slog.Logger) (config peer.Config, err error) {
 	config = peer.Config{
 		Dir: f.Dir, Bind: f.Bind, Port: f.Port, Announce: f.Announce, Log: log, UpLimit: f.UpLimitMbit * bytesPerMbit, DownLimit: f.DownLimitMbit * bytesPerMbit,
+		StageMemoryBytes: f.StageMemoryMB * 1e6,
 	}
 	if min(f.UpLimitMbit, f.DownLimitMbit) < 0 {
 		return config, errNegativeSpeed
@@ -97,9 +99,8 @@ type peerFlags struct {
 	MemoryMB int64 `safeguard:"" default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
 	// Off by default, as a peer that reaches it can keep no more results. Set it on a disk that others need too. Its gain was
 	// not measured (journal/24-hostile-members.md, journal/100-what-the-fixes-cost.md).
-	DiskMB        uint32 `safeguard:"" help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target). If the run has a state, allow 7 of those and 48 vectors, or 144 vectors for a stage's only member. A peer whose limit stops its stage exits, and names the figure. The default is: no limit."`
-	Cores         int    `default:"1" help:"Cores for moving bytes. One is enough for a link of 1 Gbit/s. To code a large vector, the peer borrows up to eight more."`
-	StageMemoryMB uint64 `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: the smallest GPU's, or enough without one."`
+	DiskMB uint32 `safeguard:"" help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target). If the run has a state, allow 7 of those and 48 vectors, or 144 vectors for a stage's only member. A peer whose limit stops its stage exits, and names the figure. The default is: no limit."`
+	Cores  int    `default:"1" help:"Cores for moving bytes. One is enough for a link of 1 Gbit/s. To code a large vector, the peer borrows up to eight more."`
 	// Off by default, as it opens a port. Turn it on to watch the peer from outside. With it and the progress line an idle peer
 	// took 0.24% of a core in place of 0.16%; its gain was not measured (journal/30-seeing-it.md).
 	Metrics string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz there, such as 127.0.0.1:7410."`
@@ -147,7 +148,7 @@ func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, 
 		return config, err
 	}
 	config.AskRouter, config.GiveWay = c.AskRouter, c.GiveWay
-	config.MemoryBytes, config.DiskBytes, config.StageMemoryBytes = c.memoryBytes(heldPart), int64(c.DiskMB)*1e6, c.StageMemoryMB*1e6
+	config.MemoryBytes, config.DiskBytes = c.memoryBytes(heldPart), int64(c.DiskMB)*1e6
 	if c.DeclaredMbit != nil {
 		config.Declared = new(*c.DeclaredMbit * bytesPerMbit)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/observe/metrics"
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -29,7 +30,12 @@ func (c peerFlags) watch(ctx context.Context, line *terminal.Line) (stop func(),
 	}
 	var following sync.WaitGroup
 	if line != nil {
-		following.Go(func() { line.Follow(ctx, look) })
+		following.Go(func() {
+			line.Follow(ctx, func() (terminal.Machine, error) {
+				status, err := look()
+				return terminal.Machine{Status: status, Credit: peer.CreditIn(c.Dir)}, err
+			})
+		})
 	}
 	return func() { cancel(); following.Wait() }, nil
 }

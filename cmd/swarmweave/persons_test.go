@@ -50,6 +50,8 @@ func TestCreditAndBansAreForAPerson(t *testing.T) {
 		t.Errorf("the contributions are\n%s", printed)
 	}
 	eventuallyPrints(t, dir, "with 2 machines", "contributions", "--html", "--dir=run")
+	eventuallyPrints(t, dir, "2 tokens or samples in the whole run, rank 1 of 2", "status", "--dir=laptop")
+	eventuallyPrints(t, dir, "1 tokens or samples in the whole run, rank 2 of 2", "status", "--dir=namesake")
 	if printed := eventuallyPrints(t, dir, "zoë @ HOME", "peers", "--dir=run"); strings.Count(printed, " "+release.Version+" ") != 3 {
 		t.Errorf("the peers are\n%s", printed)
 	}
@@ -59,6 +61,10 @@ func TestCreditAndBansAreForAPerson(t *testing.T) {
 	}
 	eventuallyPrints(t, dir, "had joined with one: 2", "revoke", "ZOË @ home", "--person", "--dir=run")
 	eventuallyPrints(t, dir, "Peers: 1 at work", "status", "--dir=run")
+	eventuallyPrints(t, dir, "(machines: 2)", "contributions", "--dir=run")
+	must("revoke", "ZOË @ home", "--person", "--and-its-credit")
+	eventuallyPrints(t, dir, "100.0%", "contributions", "--dir=run")
+	eventuallyPrints(t, dir, "rank 1 of 1", "status", "--dir=namesake")
 	for _, invite := range []string{first, second} {
 		wantAdvice(t, dir, "withdrawn", "organiser", append(joining(invite, "new key"), "--dir=again")...)
 	}

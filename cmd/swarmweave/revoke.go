@@ -21,6 +21,9 @@ type revokeCommand struct {
 	// with a new key. The gain was not measured, and it has no entry of its own in the journal; revoking is in
 	// journal/24-hostile-members.md.
 	AndItsInvite bool `help:"Also enrol nobody else with the invite that this volunteer or archive used. Those who already have stay."`
+	// Off by default, as a faulty machine's earlier work was honest. Turn it on for a cheat. There is no gain to measure
+	// (journal/811-credit.md).
+	AndItsCredit bool `env:"-" help:"Also strike its credit, or the person's, from the leaderboard for good."`
 	// Off by default, as it bans a name for good. Turn it on when the owner is at fault, and not one machine.
 	// There is no gain to measure (journal/216-persons.md).
 	Person bool `env:"-" help:"The name is a person's: revoke all their machines, and withdraw all their invites."`
@@ -32,9 +35,14 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.warnOfLastCopy(ctx)
-	revoked, err := coordinator.Revoke(ctx, token, &pb.RevokeRequest{Peer: c.Peer, AndItsInvite: c.AndItsInvite, Person: c.Person})
+	revoked, err := coordinator.Revoke(ctx, token, &pb.RevokeRequest{Peer: c.Peer, AndItsInvite: c.AndItsInvite, AndItsCredit: c.AndItsCredit, Person: c.Person})
 	if err != nil {
 		return err
+	}
+	if c.AndItsCredit {
+		defer fmt.Fprintln(os.Stderr, "Its credit is struck.")
+	} else {
+		defer fmt.Fprintln(os.Stderr, "Its credit stays. For a cheat, repeat this with --and-its-credit.")
 	}
 	if revoked.Id == 0 && revoked.Person != "" {
 		fmt.Fprintf(os.Stderr, "Revoked the person %q, with every invite in that name. Machines that had joined with one: %d.\n", revoked.Person, revoked.Machines)

@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
@@ -33,10 +34,13 @@ func (c statusCommand) Run(ctx context.Context) error {
 	}
 	if _, err := ledger.ReadAddress(c.Dir); err != nil {
 		status, err := machineStatus(ctx, c.Dir)
-		if err != nil {
+		credit := peer.CreditIn(c.Dir)
+		if err != nil && credit != nil {
+			return fmt.Errorf("%w\nIts credit was %s", err, terminal.Credit(*credit))
+		} else if err != nil {
 			return fmt.Errorf("%s is not a coordinator's folder (check --dir), and %w", c.Dir, err)
 		}
-		return printAs(c.JSON, status, terminal.Volunteer)
+		return printAs(c.JSON, terminal.Machine{Status: status, Credit: credit}, terminal.Volunteer)
 	}
 	var overview observe.Overview
 	if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
@@ -66,8 +70,8 @@ type contributionsCommand struct {
 	Dir string `required:"" type:"path" help:"A coordinator's folder."`
 	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	JSON bool `xor:"format" help:"Print JSON."`
-	// Off by default, likewise. Turn it on to publish a leaderboard (journal/216-persons.md).
-	HTML bool `xor:"format" help:"Print a static web page."`
+	// Off by default, likewise. Turn it on to show the run to the public (journal/811-credit.md).
+	HTML bool `xor:"format" help:"Print a static web page for the public, with the loss, the progress and the leaderboard."`
 }
 
 func (c contributionsCommand) Run(ctx context.Context) error {
@@ -76,7 +80,11 @@ func (c contributionsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.HTML {
-		return page.Leaderboard(os.Stdout, contributions)
+		var overview observe.Overview
+		if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
+			return err
+		}
+		return page.Public(os.Stdout, overview, contributions)
 	}
 	return printAs(c.JSON, contributions, terminal.Contributions)
 }

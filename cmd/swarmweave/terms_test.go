@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 func TestInitChoosesTheTerms(t *testing.T) {
@@ -25,6 +26,10 @@ func TestInitChoosesTheTerms(t *testing.T) {
 		if err != nil || !strings.Contains(printed, want) {
 			t.Errorf("%s printed %q (%v), want %q", flags, printed, err, want)
 		}
+		invite := testkit.Must(identity.ParseInvite(printed[strings.LastIndex(printed, "invite1_"):]))
+		if isShared := strings.Contains(want, "trial"); isShared != (invite.Person == "") {
+			t.Errorf("%s made an invite out to %q", flags, invite.Person)
+		}
 	}
 	dir := t.TempDir()
 	wantAdvice(t, dir, "receipts rest on its machine", "--coordinators 3", "init", "--dir=run", far)
@@ -32,6 +37,8 @@ func TestInitChoosesTheTerms(t *testing.T) {
 	wantAdvice(t, dir, "--trial", "--production", "init", "--dir=run", far, "--trial", "--production")
 	wantAdvice(t, dir, "not a coordinator's address", "HOST:PORT", "init", "--dir=run", "--address=7300")
 	testkit.Must(swarmweave(t, dir, "init", "--dir=run", far, "--coordinators=3")) // the refusals have left nothing behind
+	wantAdvice(t, dir, "an invite of their own", "--persons FILE", "invite", "--dir=run")
+	testkit.Must(identity.ParseInvite(testkit.Must(swarmweave(t, dir, "invite", "--dir=run", "--shared"))))
 }
 
 func TestATrialGoesIntoProductionAndARestoreKeepsThat(t *testing.T) {

@@ -70,7 +70,7 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 	config.Launches, config.Handle = len(c.Script) == 0, &peer.Handle{}
 	v := volunteer.Volunteer{
 		Peer:   func(ctx context.Context) error { return peer.Run(ctx, config) },
-		Finish: config.Handle.Finish,
+		Finish: config.Handle.Finish, StateBytes: config.Handle.StateBytes,
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
 		Hours:  c.Hours, Resting: restIn(c.Dir), Log: log,
 	}

@@ -114,7 +114,8 @@ func placeSeats(m *pb.Schedule) ([]*pb.Seat, error) {
 
 // summarize notes what the whole schedule says.
 func (s *Schedule) summarize() {
-	if s.whole = s.Excerpt.GetWhole(); s.whole != nil {
+	s.whole = s.Excerpt.GetWhole()
+	if s.whole != nil {
 		s.Members = append(s.Members, make([][]int, len(s.whole.Members)-len(s.Members))...)
 		return
 	}

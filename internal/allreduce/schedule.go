@@ -140,7 +140,8 @@ func (s *Schedule) readCodings() error {
 		if !s.Lists(i) {
 			continue
 		}
-		if s.Codings[i] = ReadCoding(seat.Coding); (s.Codings[i] != nil) != (s.ResultBits > 0 && !seat.Guest) || !s.Codings[i].canEncode() {
+		s.Codings[i] = ReadCoding(seat.Coding)
+		if (s.Codings[i] != nil) != (s.ResultBits > 0 && !seat.Guest) || !s.Codings[i].canEncode() {
 			return fmt.Errorf("schedule with a bad coding for seat %d", i)
 		}
 	}

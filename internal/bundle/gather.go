@@ -52,7 +52,8 @@ func Gather(ctx context.Context, folder string, exclude, include []string) (s *S
 		switch {
 		case err != nil || name == ".":
 		case excluded.match(name) || s.isPrivate(name) || view.ignores(name):
-			if s.Private = append(s.Private, name); entry.IsDir() {
+			s.Private = append(s.Private, name)
+			if entry.IsDir() {
 				return fs.SkipDir
 			}
 		case entry.IsDir():
@@ -113,7 +114,8 @@ func (s *Selection) take(name string, isNamed bool) error {
 		return err
 	}
 	if !isNamed && !file.isText() {
-		if s.Opaque = append(s.Opaque, name); len(s.Opaque) > MostFiles {
+		s.Opaque = append(s.Opaque, name)
+		if len(s.Opaque) > MostFiles {
 			return fmt.Errorf("with %q the folder has more than %d files that are no text: %s", name, MostFiles, leaveOut)
 		}
 		return nil
@@ -128,7 +130,8 @@ func (s *Selection) take(name string, isNamed bool) error {
 // check refuses a secret, and each line in doubt that --include has not named.
 func (s *Selection) check(name string, file File) error {
 	doubts, err := doubtsIn(name, file.Data)
-	if doubts = slices.DeleteFunc(doubts, s.included.name); err != nil || len(doubts) == 0 {
+	doubts = slices.DeleteFunc(doubts, s.included.name)
+	if err != nil || len(doubts) == 0 {
 		return err
 	}
 	if !file.isText() && !s.included.match(name) {

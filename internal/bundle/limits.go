@@ -14,7 +14,8 @@ type tally struct {
 }
 
 func (t *tally) add(bytes uint64) error {
-	if t.files++; t.files > MostFiles {
+	t.files++
+	if t.files > MostFiles {
 		return fmt.Errorf("the code has more than %d files: %s", MostFiles, leaveOut)
 	}
 	if bytes > MostUnpackedBytes-t.bytes {

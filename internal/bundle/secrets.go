@@ -64,7 +64,8 @@ func (s *searcher) search(name string, data []byte) error {
 	}
 	number := 0
 	for line := range bytes.Lines(plain) {
-		if number++; urlPassword.Match(line) {
+		number++
+		if urlPassword.Match(line) {
 			s.doubts = append(s.doubts, fmt.Sprintf("%s:%d", name, number))
 		}
 	}
@@ -73,7 +74,8 @@ func (s *searcher) search(name string, data []byte) error {
 		if err == nil {
 			data, err = io.ReadAll(io.LimitReader(packed, s.left+1))
 		}
-		if s.left -= int64(len(name) + len(data)); s.left < 0 {
+		s.left -= int64(len(name) + len(data))
+		if s.left < 0 {
 			err = fmt.Errorf("it unpacks to more than %d MB", MostUnpackedBytes/1_000_000)
 		}
 		if err != nil {

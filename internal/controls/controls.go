@@ -130,7 +130,8 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	if c.Harm.GetStep() > next.Harm.GetStep() {
 		next.Harm, next.IsHarmUnanswered, next.State = c.Harm, true, cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Harm != nil || c.Begins != nil || c.Level+c.LeastLevel > 0 {
+	next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old)
+	if c.isOfABackup() || c.Objection != nil || c.Harm != nil || c.Begins != nil || c.Level+c.LeastLevel > 0 {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	} else if len(c.Withdraws) > 0 {
 		next.Waivers = slices.DeleteFunc(slices.Clone(old.GetWaivers()), c.withdraws)

@@ -78,7 +78,8 @@ func IsChanging(controls *pb.Controls) bool { return controls.GetComing() != nil
 // Beginning is the change by which the edition that is coming holds from a step.
 func Beginning(controls *pb.Controls, firstStep uint64) Change {
 	edition := pb.ShallowCopy(controls.Coming)
-	if edition.FirstStep, edition.PublishedFrom = firstStep, firstStep; len(controls.Edition.GetCode()) > 0 {
+	edition.FirstStep, edition.PublishedFrom = firstStep, firstStep
+	if len(controls.Edition.GetCode()) > 0 {
 		edition.PublishedFrom = controls.Edition.PublishedFrom
 	}
 	return Change{Begins: edition}

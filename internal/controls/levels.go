@@ -64,7 +64,8 @@ func (c Census) Laggards() (next int, names []string) {
 			names = append(names, s.Name)
 		}
 	}
-	if slices.Sort(names); len(c.lagging(all)) == len(all) {
+	slices.Sort(names)
+	if len(c.lagging(all)) == len(all) {
 		return 0, nil
 	}
 	return c.Level + 1, names

@@ -104,7 +104,8 @@ func CheckGrowth(pipeline *pb.Pipeline) error {
 	var last *pb.Pipeline_Phase
 	for i, phase := range pipeline.GetGrowth() {
 		isRising := phase.LastStep > last.GetLastStep() && phase.Microbatches > last.GetMicrobatches()
-		if last = phase; !isRising || phase.Microbatches >= pipeline.Microbatches || phase.LastStep > mostSteps || i >= mostPhases {
+		last = phase
+		if !isRising || phase.Microbatches >= pipeline.Microbatches || phase.LastStep > mostSteps || i >= mostPhases {
 			return errors.New("--growth takes up to 256 pairs such as 100:8,300:16, in which both numbers rise from 1 up, and the second stays below --microbatches")
 		}
 	}

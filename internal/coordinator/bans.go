@@ -39,7 +39,8 @@ func (c *Coordinator) TradeBans(ctx context.Context, kept *pb.Bans) (*pb.Bans, e
 // personOf is the name that a caller gives, if its ticket was made out to that.
 func personOf(ctx context.Context, ticket uint64) string {
 	for _, name := range metadata.ValueFromIncomingContext(ctx, control.PersonHeader) {
-		if name = identity.TidyName(name); identity.CheckName(name) == nil && identity.PersonID(name) == ticket {
+		name = identity.TidyName(name)
+		if identity.CheckName(name) == nil && identity.PersonID(name) == ticket {
 			return name
 		}
 	}

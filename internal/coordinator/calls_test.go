@@ -73,7 +73,7 @@ func FuzzCalls(f *testing.F) {
 			pb.Coordinator_Enrol_FullMethodName, pb.Coordinator_DialBack_FullMethodName, pb.Coordinator_Revoke_FullMethodName,
 			pb.Coordinator_Attend_FullMethodName, pb.Coordinator_Outcome_FullMethodName,
 			pb.Coordinator_CheckRecipe_FullMethodName, pb.Coordinator_AgreeOnFirstWeights_FullMethodName, pb.Coordinator_ReadWeights_FullMethodName,
-			pb.Coordinator_Deal_FullMethodName, pb.Coordinator_TradeBans_FullMethodName,
+			pb.Coordinator_Deal_FullMethodName, pb.Coordinator_Compare_FullMethodName, pb.Coordinator_TradeBans_FullMethodName,
 		} {
 			// Internal is gRPC's word for a request that it cannot decode.
 			const strangerBytes = 512

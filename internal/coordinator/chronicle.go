@@ -47,7 +47,8 @@ func (w *watcher) readChronicle(ctx context.Context) {
 		_ = w.ledger.NoteHeldOut(ctx, reported) // the archive goes on reporting them
 	}
 	isTaken := true
-	if w.WithRecord(func(r *observe.Record) { isTaken = r.Chronicled(after, more) }); !isTaken {
+	w.WithRecord(func(r *observe.Record) { isTaken = r.Chronicled(after, more) })
+	if !isTaken {
 		w.readChronicle(ctx)
 	}
 }

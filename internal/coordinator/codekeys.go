@@ -53,7 +53,8 @@ func (c *Coordinator) wholeBundle(ctx context.Context, digest string) (signed []
 		if err != nil {
 			return nil, fmt.Errorf("reading the code %.12s: %w", digest, err)
 		}
-		if signed = append(signed, piece.GetData()...); piece == nil || piece.Last {
+		signed = append(signed, piece.GetData()...)
+		if piece == nil || piece.Last {
 			return signed, nil
 		}
 	}

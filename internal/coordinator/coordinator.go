@@ -38,6 +38,7 @@ type Coordinator struct {
 	clock       func() time.Time // the conductor's
 	readers     readers
 	unpacking   chan struct{} // full while a large recipe is looked at
+	admitting   chan struct{} // has a token for each stream that is being made a session
 	running     sync.WaitGroup
 	scribe      control.Scribe
 	relay       relay
@@ -47,6 +48,7 @@ type Coordinator struct {
 	memo        memo
 	inventory   inventory
 	returns     returns
+	probes      probes
 	rollCall    rollCall
 	watchdog    watchdog.Watchdog
 	watcher     *watcher
@@ -74,7 +76,8 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 		if err == nil {
 			err = serveEachEra(ctx, l, config, clock)
 			config = withoutWord(config)
-			if config.Continues = errors.Is(err, ledger.ErrRegroups); config.Continues || errors.Is(err, ledger.ErrDamaged) || isClosed(l.Done()) {
+			config.Continues = errors.Is(err, ledger.ErrRegroups)
+			if config.Continues || errors.Is(err, ledger.ErrDamaged) || isClosed(l.Done()) {
 				err = nil // opening it again mends that
 			}
 			l.Close()
@@ -100,7 +103,8 @@ func serveEachEra(ctx context.Context, l *ledger.Ledger, config ledger.Config, c
 	for {
 		during, era := l.EnterEra(ctx)
 		err := serve(during, l, era.Number, config, clock)
-		if era.End(nil); !errors.Is(context.Cause(during), ledger.ErrEraOver) {
+		era.End(nil)
+		if !errors.Is(context.Cause(during), ledger.ErrEraOver) {
 			return err
 		}
 		config.Log.Info("calling the roll", "why", ledger.ErrEraOver)
@@ -123,7 +127,8 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
 	c.unpacking, c.scribe.Authority = make(chan struct{}, 1), c.authority
-	c.refusals.Interval = time.Minute
+	c.admitting = make(chan struct{}, mostAdmitting)
+	c.refusals.Interval, c.probes.told.Interval = time.Minute, time.Minute
 	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
 	if err := c.checkOwnLevel(ctx); err != nil {
 		return err
@@ -192,6 +197,8 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 		c.leadWhenElected(ctx)
 	})
 	c.running.Go(func() { w.run(ctx) })
+	l.NoteServing(true)
+	defer l.NoteServing(false)
 	c.log.Info("serving", "address", l.Address())
 	select {
 	case <-ctx.Done():

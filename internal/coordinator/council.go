@@ -46,7 +46,8 @@ func (c *Coordinator) tendCouncil(ctx context.Context) error {
 		}
 		tending, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		err := c.ledger.TendCouncil(tending)
-		if cancel(); errors.Is(err, ledger.ErrRegroups) {
+		cancel()
+		if errors.Is(err, ledger.ErrRegroups) {
 			c.log.Info("opening the ledger again", "why", err)
 			return err
 		}

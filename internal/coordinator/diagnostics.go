@@ -21,6 +21,10 @@ type diagnostics struct {
 	watcher *watcher
 	timing  sync.Mutex
 	trials  *rate.Limiter
+
+	barMu    sync.Mutex
+	bar      *pb.Bar
+	barDueAt time.Time
 }
 
 func newDiagnostics(w *watcher) *diagnostics {
@@ -40,6 +44,24 @@ func (d *diagnostics) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsR
 		Values: settings.Values, DeadlineMs: uint32(1000*run.DeadlineS + 0.5), VectorBytes: run.VectorBytes,
 		Peers: d.watcher.someOpenPeers(who.ID), RelayRate: uint64(d.watcher.relayRate), PeerRate: run.PeerBytesPerS,
 	}, nil
+}
+
+// ReadBar plans for a made-up newcomer. However many ask, that takes a twentieth of the time at most.
+func (d *diagnostics) ReadBar(ctx context.Context, _ *pb.NeedsRequest) (*pb.Bar, error) {
+	if _, err := d.watcher.caller(ctx, identity.Peer); err != nil {
+		return nil, err
+	}
+	survey := d.watcher.surveyed.Load()
+	if survey == nil || d.watcher.term.Load() == nil {
+		return nil, status.Error(codes.FailedPrecondition, "this coordinator makes no plans")
+	}
+	d.barMu.Lock()
+	defer d.barMu.Unlock()
+	if began := time.Now(); began.After(d.barDueAt) {
+		d.bar = survey.Bar()
+		d.barDueAt = began.Add(20 * time.Since(began))
+	}
+	return d.bar, nil
 }
 
 // Describe keeps what a volunteer says of its machine.
@@ -88,4 +110,14 @@ func (d *diagnostics) try(ctx context.Context, trial func(context.Context) error
 		return busy
 	}
 	return trial(ctx)
+}
+
+// ReadCredit answers from the record, so no number of callers costs the ledger a sum.
+func (c *Coordinator) ReadCredit(ctx context.Context, _ *pb.CreditRequest) (credit *pb.Credit, err error) {
+	who, err := c.caller(ctx, identity.Peer)
+	if err != nil {
+		return nil, err
+	}
+	c.watcher.WithRecord(func(r *observe.Record) { credit = r.CreditOf(who.ID, who.Ticket) })
+	return credit, nil
 }

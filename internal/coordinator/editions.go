@@ -99,7 +99,7 @@ func (c *Coordinator) vote(ctx context.Context, who identity.Party, edition *pb.
 	}
 	for _, stage := range unsettled(kept, theirs) {
 		begun, _, err := c.progress(ctx, stage.Stage)
-		members, unread := recipe.MembersBefore(edition.FirstStep, func(step uint64) (*pb.Receipt, error) {
+		members, persons, unread := recipe.MembersBefore(edition.FirstStep, func(step uint64) (*pb.Receipt, error) {
 			receipt, err := c.ledger.ReceiptAtHand(ctx, stage.Stage, step)
 			if errors.Is(err, records.ErrPruned) || errors.Is(err, records.ErrUndecided) {
 				return nil, nil
@@ -111,8 +111,8 @@ func (c *Coordinator) vote(ctx context.Context, who identity.Party, edition *pb.
 			return err
 		}
 		poll := recipe.Poll{
-			Now: time.Now(), ID: who.ID, Name: who.Name, RunsCode: bytes.Equal(theirs.Code, edition.Code), IsFresh: !wasOfAnother(theirs, kept),
-			Members: members, Plan: plan, IsNew: !begun && members == nil, IsRevoked: c.isRevoked,
+			Now: time.Now(), ID: who.ID, Person: c.personBehind(ctx, who), Name: who.Name, RunsCode: bytes.Equal(theirs.Code, edition.Code), IsFresh: !wasOfAnother(theirs, kept),
+			Members: members, Persons: persons, Plan: plan, IsNew: !begun && members == nil, IsRevoked: c.isRevoked,
 		}
 		if _, err := c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) *pb.Recipe { return poll.Vote(kept, stage) }); err != nil {
 			return err

@@ -87,7 +87,8 @@ func (c *Coordinator) agree(ctx context.Context, key claims.Key, request *pb.Fir
 	}}
 	stage.ArchiveComputes = request.Fix != nil && c.mayHaveComputingArchive()
 	kept, err := c.ledger.ChangeFirstWeights(ctx, request.Stage, func(kept *pb.FirstWeights) *pb.FirstWeights {
-		if awaitsArchive = stage.AwaitsArchive(kept, request); awaitsArchive || !seated {
+		awaitsArchive = stage.AwaitsArchive(kept, request)
+		if awaitsArchive || !seated {
 			return kept
 		}
 		return stage.Heed(kept, request, key)

@@ -35,7 +35,8 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 		if err == nil {
 			err = c.outbid(ctx, t, sealed)
 		}
-		if s.historyLost = errors.Is(err, history.ErrLost); s.historyLost && s.tracedIn != epoch {
+		s.historyLost = errors.Is(err, history.ErrLost)
+		if s.historyLost && s.tracedIn != epoch {
 			c.log.Warn("a peer has seen steps that the ledger has lost; it must be restarted", "peer", identity.FormatID(s.id), "name", s.name)
 		} else if err != nil && !s.historyLost {
 			return false // its next report tries again

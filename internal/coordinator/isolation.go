@@ -3,7 +3,7 @@ package coordinator
 import "time"
 
 // Only the ledger's port decides who leads, but the peers and the relays use the other. Every follower keeps peeking
-// at that one, so a follower that votes and does not peek shows that it is closed.
+// at that one, so a follower that votes, serves and does not peek shows that it is closed.
 
 const (
 	isolationPatience        = 4 * time.Second
@@ -36,7 +36,8 @@ func (i *isolation) look(now time.Time, r reach) bool {
 	if now.Sub(i.since) < patience {
 		return false
 	}
-	if i.since = now; r.hearsPeers {
+	i.since = now
+	if r.hearsPeers {
 		i.patience = min(2*patience, longestIsolationPatience)
 	}
 	return true
@@ -46,8 +47,9 @@ func (i *isolation) look(now time.Time, r reach) bool {
 func (w *watcher) resignIfIsolated(every time.Duration) {
 	r := reach{leads: w.ledger.Leads()}
 	var missing []string
+	conditions := w.ledger.Conditions()
 	for _, address := range w.ledger.Heard() {
-		if !w.hasPeeked(address, 2*(time.Second+every)) {
+		if conditions[address].Serves && !w.hasPeeked(address, 2*(time.Second+every)) {
 			missing, r.missesFollower = append(missing, address), true
 		}
 	}

@@ -11,6 +11,25 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
+// personIn is whose voice an enrolled key shares, or 0.
+func personIn(enrolled *pb.Volunteer) identity.ID {
+	if enrolled.GetPerson() == "" {
+		return 0
+	}
+	return enrolled.Ticket
+}
+
+// personBehind is likewise a caller's. The roster forgets, so it is asked only as an older release's certificate does not say.
+func (c *Coordinator) personBehind(ctx context.Context, who identity.Party) identity.ID {
+	if who.Person != 0 || who.Ticket == 0 {
+		return who.Person
+	}
+	ctx, cancel := context.WithTimeout(ctx, rosterPatience)
+	defer cancel()
+	enrolled, _ := c.ledger.EnrolmentAtHand(ctx, who.ID) // without it, the key has a voice of its own for this session
+	return personIn(enrolled)
+}
+
 // revokePerson returns nil if the request is for a machine.
 func (c *Coordinator) revokePerson(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
 	roster, err := c.ledger.Roster(ctx)
@@ -31,7 +50,11 @@ func (c *Coordinator) revokePerson(ctx context.Context, request *pb.RevokeReques
 	default: // a machine may have chosen a name that looks like this one, to have the person banned
 		return nil, status.Errorf(codes.NotFound, "%q is a person: give --person to ban them for good, or one machine's ID from `swarmweave peers`", request.Peer)
 	}
-	return &pb.Volunteer{Person: identity.TidyName(request.Peer), Ticket: person, Machines: uint32(len(machines))}, c.ledger.RevokePerson(ctx, person, machines)
+	err = c.ledger.RevokePerson(ctx, person, machines)
+	if err == nil && request.AndItsCredit {
+		err = c.ledger.Strike(ctx, append(machines, person)...)
+	}
+	return &pb.Volunteer{Person: identity.TidyName(request.Peer), Ticket: person, Machines: uint32(len(machines))}, err
 }
 
 // isOfRevokedPerson also revokes the key of such a caller, so that the peers shut it out too.

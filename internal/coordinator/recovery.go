@@ -127,7 +127,8 @@ func (c *Coordinator) whoIsAbsent(ctx context.Context, last []*pb.Receipt, heard
 	for _, id := range slices.Concat(heard, revoked) {
 		r.hear(id)
 	}
-	if r.isUnproved = true; !r.lacksWitnesses() {
+	r.isUnproved = true
+	if !r.lacksWitnesses() {
 		return "", err
 	}
 	return fmt.Sprintf("Later steps may be known to %d of the last plan's %d peers, and %d archives, which have not called. "+

@@ -17,9 +17,10 @@ import (
 
 const (
 	// The headers with which a coordinator says for whom it attends.
-	peerIDHeader    = "swarmweave-peer"
-	peerNameHeader  = "swarmweave-name-bin"
-	peerLevelHeader = "swarmweave-peer-level"
+	peerIDHeader     = "swarmweave-peer"
+	peerNameHeader   = "swarmweave-name-bin"
+	peerLevelHeader  = "swarmweave-peer-level"
+	peerPersonHeader = "swarmweave-peer-person"
 	// A forwarding ends when the peer has stopped using it.
 	forwardingIdle = 3 * time.Second
 	// When a leader is new or slow, every peer reports to every coordinator. To relay them all would multiply
@@ -112,7 +113,7 @@ func (c *Coordinator) forward(ctx context.Context, s *session, f *forwarding, re
 // onBehalf names the session's peer in a call to the leader.
 func (s *session) onBehalf(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, peerIDHeader, identity.FormatID(s.id), peerNameHeader, s.name,
-		peerLevelHeader, wire.Versions{Oldest: s.level, Newest: s.level}.String())
+		peerPersonHeader, identity.FormatID(s.person), peerLevelHeader, wire.Versions{Oldest: s.level, Newest: s.level}.String())
 }
 
 // carry moves reports one way and orders the other until something fails. The next report tries again.
@@ -131,7 +132,8 @@ func (c *Coordinator) carry(s *session, f *forwarding) {
 		if err != nil {
 			return
 		}
-		if c.relay.hear(); order.Epoch != 0 || order.LastSteps != nil {
+		c.relay.hear()
+		if order.Epoch != 0 || order.LastSteps != nil {
 			c.mu.Lock()
 			s.send(order)
 			c.mu.Unlock()

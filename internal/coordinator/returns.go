@@ -101,7 +101,8 @@ func (c *Coordinator) believeReceipts(given [][]byte) (sealed []*pb.Receipt) {
 			continue
 		}
 		seal := receipt.Proof.Seal
-		if receipt.Proof.Seal = nil; hmac.Equal(seal, c.sealOfReceipt(receipt)) {
+		receipt.Proof.Seal = nil
+		if hmac.Equal(seal, c.sealOfReceipt(receipt)) {
 			sealed = append(sealed, receipt)
 		}
 	}

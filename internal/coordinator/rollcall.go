@@ -20,6 +20,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // An era begins from disks, which may all have been put back. So unless one conducts already, each coordinator calls the
@@ -44,7 +45,9 @@ type roll struct {
 	isCopy bool
 	// One that memory does not prove may be an image, or have been left behind. It waits for over half of each stage's voters.
 	isUnproved bool
-	voters     [][]identity.ID
+	voters     []map[identity.ID]identity.ID // each with its person
+	// A pipeline's stages commit together, so it waits for over half of one stage's voters, and of all. That is no proof, as a step may commit on fewer.
+	isPipeline bool
 	// In production, either waits for these too.
 	absentArchives []identity.ID
 	// The organiser's word stands in for those who do not come.
@@ -64,8 +67,8 @@ func newRoll(known []identity.ID) roll {
 	return r
 }
 
-// addStage takes its peers in the plan, and its last receipt. A commit needs half of that receipt's voters, so any more than
-// half include one who saw the next. If the plan has none of them, all its peers stand in.
+// addStage takes its peers in the plan, and its last receipt. A commit needs a quorum of that receipt's voters, so if the absent
+// are none, somebody here saw the next. If the plan has none of them, all its peers stand in.
 func (r *roll) addStage(planned []identity.ID, last *pb.Receipt) {
 	planned = slices.DeleteFunc(planned, func(id identity.ID) bool { return !r.absent[id] })
 	voters := slices.DeleteFunc(slices.Clone(planned), func(id identity.ID) bool {
@@ -75,18 +78,38 @@ func (r *roll) addStage(planned []identity.ID, last *pb.Receipt) {
 	if len(voters) == 0 {
 		voters = planned
 	}
-	r.voters = append(r.voters, voters)
+	persons, stage := last.Persons(), map[identity.ID]identity.ID{}
+	for _, id := range voters {
+		stage[id] = persons[id]
+	}
+	r.voters = append(r.voters, stage)
 }
 
 // lacksWitnesses reports whether no time ends the wait, but only more peers or archives.
 func (r *roll) lacksWitnesses() bool { return !r.isVouchedFor && (r.lacksPeers() || r.lacksArchives()) }
 
 func (r *roll) lacksPeers() bool {
-	lacksMost := func(voters []identity.ID) bool {
-		absent := len(slices.DeleteFunc(slices.Clone(voters), func(id identity.ID) bool { return !r.absent[id] }))
-		return absent > 0 && 2*absent >= len(voters)
+	return len(r.absent) > 0 && (r.isCopy || r.isUnproved && r.lacksVoters())
+}
+
+func (r *roll) lacksVoters() bool {
+	if !r.isPipeline {
+		return slices.ContainsFunc(r.voters, r.lacksMost)
 	}
-	return len(r.absent) > 0 && (r.isCopy || r.isUnproved && slices.ContainsFunc(r.voters, lacksMost))
+	all, hasWitnesses := map[identity.ID]identity.ID{}, false
+	for _, voters := range r.voters {
+		maps.Copy(all, voters)
+		hasWitnesses = hasWitnesses || len(voters) > 0 && !r.lacksMost(voters)
+	}
+	return !hasWitnesses || r.lacksMost(all)
+}
+
+func (r *roll) lacksMost(voters map[identity.ID]identity.ID) bool {
+	var absent voice.Poll
+	for id, person := range voters {
+		absent.Add(person, r.absent[id])
+	}
+	return len(voters) > 0 && absent.IsQuorum()
 }
 
 func (r *roll) lacksArchives() bool { return len(r.absentArchives) > 0 && (r.isCopy || r.isUnproved) }
@@ -105,7 +128,8 @@ func (r *roll) excuse(ids []identity.ID) {
 // look lets time pass. It says whether steps may be decided, and whether those who are no peers may be answered. The
 // organiser of a run that all have left must be.
 func (r *roll) look(passed time.Duration) (over, overdue bool) {
-	if r.open += passed; r.begun || r.isVouchedFor {
+	r.open += passed
+	if r.begun || r.isVouchedFor {
 		r.sinceFirst += passed
 	}
 	over = r.sinceFirst > longestRollCall && !r.lacksWitnesses() || len(r.absent) == 0 && !r.lacksArchives() && r.sinceFirst > leastRollCall
@@ -138,6 +162,17 @@ func (r *rollCall) awaitsBans(now time.Time) bool {
 		return r.hasGoneBack && r.roll.begun
 	}
 	return r.hasGoneBack && now.Sub(r.endedAt) < bansTake
+}
+
+// leftBehind lists the peers of a restored plan that were not running when the roll was called, if an epoch is the first since.
+func (c *Coordinator) leftBehind(epoch uint64) []identity.ID {
+	r := &c.rollCall
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.hasGoneBack || r.roll.sinceFirst <= longestRollCall || epoch != c.credence.record.Load().GetPardonedBelow()+1 {
+		return nil
+	}
+	return slices.Collect(maps.Keys(r.roll.absent))
 }
 
 // end lets all calls go on.
@@ -219,7 +254,8 @@ func (c *Coordinator) openRollCall(ctx context.Context, era uint64, config ledge
 		r.lastEpoch = lastEpoch
 	}
 	for stage, shown := range r.glance.Stages {
-		if shown.Step = last[stage].GetStep() + 1; last[stage].GetStateful() || last[stage].GetSketched() {
+		shown.Step = last[stage].GetStep() + 1
+		if last[stage].GetStateful() || last[stage].GetSketched() {
 			r.glance.Archive = &pb.ArchiveGlance{} // There is a state, and no archive is known to have it.
 		}
 	}
@@ -241,6 +277,7 @@ func (c *Coordinator) lastReceipts(ctx context.Context) (last []*pb.Receipt, _ e
 // rollOf lists who would know of a later step than the ledger's last.
 func (c *Coordinator) rollOf(ctx context.Context, newest *pb.Plan, last []*pb.Receipt) (roll, error) {
 	r := newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(newest.StagesByPeer())), c.isRevoked))
+	r.isPipeline = c.ledger.Settings().Pipeline.GetMicrobatches() > 0
 	latest, err := c.ledger.ControlsAtHand(ctx)
 	if controls.IsProduction(c.ledger.Settings(), latest) {
 		r.absentArchives = slices.Clone(c.credence.record.Load().GetArchives())
@@ -274,10 +311,12 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 		if over && absent > 0 {
 			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
 		}
-		if over = over || r.relieved.Load(); over && !c.ledgerIsOld() {
+		over = over || r.relieved.Load()
+		if over && !c.ledgerIsOld() {
 			c.adoptLedger()
 		}
-		if over = over || c.ledgerIsOld(); over {
+		over = over || c.ledgerIsOld()
+		if over {
 			r.end()
 		}
 		if (over || overdue) && !isClosed(r.overdue) {
@@ -327,6 +366,8 @@ func (r *roll) describeAwaited() string {
 		whom := "over half of each stage's trainers among"
 		if r.isCopy {
 			whom = "all of"
+		} else if r.isPipeline {
+			whom = "over half of the trainers among"
 		}
 		awaited = append(awaited, fmt.Sprintf("%s the peers of its last plan have called: %d of %d have not", whom, len(r.absent), r.known))
 	}
@@ -355,7 +396,8 @@ func (c *Coordinator) answerRoll(ctx context.Context, s *session, report *pb.Rep
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	sealed, r := c.believe(report.Testimonies), &c.rollCall
-	if s.answeredRoll = c.answerTo(ctx, sealed) == nil; !s.answeredRoll {
+	s.answeredRoll = c.answerTo(ctx, sealed) == nil
+	if !s.answeredRoll {
 		return
 	}
 	r.mu.Lock()

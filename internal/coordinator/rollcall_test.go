@@ -107,3 +107,26 @@ func TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm(t *t
 		}
 	}
 }
+
+func TestAPipelinesRollCallNeedsOverHalfOfAllItsVoters(t *testing.T) {
+	for _, c := range []struct {
+		heard              []identity.ID
+		isPipeline, isOver bool
+	}{
+		{[]identity.ID{1, 2, 5, 6, 7}, true, true},
+		{[]identity.ID{1, 2, 5, 6, 7}, false, false},
+		{[]identity.ID{1, 2, 5, 6}, true, false},
+		{[]identity.ID{5, 6, 7, 8}, true, false},
+	} {
+		r := newRoll([]identity.ID{1, 2, 3, 4, 5, 6, 7, 8})
+		r.isUnproved, r.isPipeline = true, c.isPipeline
+		r.addStage([]identity.ID{1, 2, 3, 4}, nil)
+		r.addStage([]identity.ID{5, 6, 7, 8}, nil)
+		for _, id := range c.heard {
+			r.hear(id)
+		}
+		if over, _ := r.look(time.Hour); over != c.isOver {
+			t.Errorf("%+v: it is over: %v", c, over)
+		}
+	}
+}

@@ -17,6 +17,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
+// No step waits longer for the roster.
+const rosterPatience = 250 * time.Millisecond
+
 // caller says who makes a call. It refuses the revoked, and anyone in another role.
 func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (identity.Party, error) {
 	who, _ := control.CallerOf(ctx)
@@ -53,15 +56,14 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	certificate, err := c.authority.SignPeer(who.PublicKey, first.Name, first.Ticket, first.Serial)
+	certificate, err := c.authority.SignPeer(who.PublicKey, first.Name, first.Ticket, first.Serial, personIn(first))
 	return &pb.EnrolReply{Certificate: certificate}, err
 }
 
 // named gives the seats that the conductor has never heard, or has forgotten, their names from the roster.
 // No receipt waits long for that. It changes copies, as the conductor still reads its verdicts.
 func (c *Coordinator) named(ctx context.Context, receipts []*pb.Receipt) []*pb.Receipt {
-	const patience = 250 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, rosterPatience)
 	defer cancel()
 	receipts = slices.Clone(receipts)
 	for i, receipt := range receipts {
@@ -95,6 +97,9 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	}
 	if err == nil {
 		err = c.ledger.Revoke(ctx, volunteer.Id)
+	}
+	if err == nil && request.AndItsCredit {
+		err = c.ledger.Strike(ctx, volunteer.Id)
 	}
 	if err == nil && volunteer.Name != "" && volunteer.PublicKey == nil { // only its session knew of it, and that now ends
 		err = c.ledger.Remember(ctx, volunteer)

@@ -29,7 +29,8 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 		saved.ResultBits = 0 // a state is never quantized
 	}
 	for _, save := range report.Standing.GetSaves() {
-		if save.Inherited = false; save.Snapshot != nil {
+		save.Inherited = false
+		if save.Snapshot != nil {
 			save.Snapshot.ResultBits = 0
 		}
 	}

@@ -27,8 +27,9 @@ type session struct {
 	name    string
 	ticket  uint64
 	serial  uint64
-	level   int  // the newest version of the protocol that the peer speaks
-	relayed bool // the stream is another coordinator's, on the peer's behalf
+	person  uint64 // whose voice it shares, or 0
+	level   int    // the newest version of the protocol that the peer speaks
+	relayed bool   // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
 	address atomic.Value // the last that it has reported
@@ -52,6 +53,7 @@ func (c *Coordinator) newSession(ctx context.Context) (*session, error) {
 		return nil, err
 	}
 	s := &session{id: who.ID, name: who.Name, ticket: who.Ticket, serial: who.Serial, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
+	s.person = c.personBehind(ctx, who)
 	spoken := metadata.ValueFromIncomingContext(ctx, "user-agent")
 	if s.relayed {
 		spoken = metadata.ValueFromIncomingContext(ctx, peerLevelHeader)
@@ -60,6 +62,7 @@ func (c *Coordinator) newSession(ctx context.Context) (*session, error) {
 			return nil, status.Error(codes.InvalidArgument, "a relay must name its peer")
 		}
 		s.name = names[0]
+		s.person, _ = strconv.ParseUint(strings.Join(metadata.ValueFromIncomingContext(ctx, peerPersonHeader), ""), 16, 64) // 0 if it names none
 		s.id, err = strconv.ParseUint(ids[0], 16, 64)
 	}
 	s.level = wire.ParseVersions(strings.Join(spoken, "")).Newest
@@ -78,13 +81,10 @@ func (s *session) send(order *pb.Order) {
 func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	s, err := c.newSession(ctx)
+	s, err := c.admit(ctx, end)
 	if err != nil {
 		return err
 	}
-	s.end = end
-	_, from := control.CallerOf(ctx)
-	c.register(s, from)
 	defer c.unregister(s)
 	go func() {
 		defer end(nil)
@@ -92,6 +92,28 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 	}()
 	err = s.orders.Drain(ctx, c.scribe.Sender(ctx, stream.Send))
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// mostAdmitting bounds the new streams that wait for the coordinator's lock. Peers that get no answer dial again, and
+// if their abandoned streams all queued there, the heartbeats would wait behind them, and more peers would dial.
+const mostAdmitting = 32
+
+// admit makes a new stream a session, unless its peer gives up first.
+func (c *Coordinator) admit(ctx context.Context, end context.CancelCauseFunc) (*session, error) {
+	select {
+	case c.admitting <- struct{}{}:
+		defer func() { <-c.admitting }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	s, err := c.newSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.end = end
+	_, from := control.CallerOf(ctx)
+	c.register(s, from)
+	return s, nil
 }
 
 // register enters a session, and tells it the news.

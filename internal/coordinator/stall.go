@@ -40,7 +40,8 @@ func (c *Coordinator) watchForStalls(served <-chan struct{}) {
 		if used > 1 && !wasStuck {
 			go c.reportStall(duty) // the log may be what is stuck
 		}
-		if wasStuck = used > 1; wasStuck {
+		wasStuck = used > 1
+		if wasStuck {
 			c.ledger.Resign()
 		}
 		if used > hopeless && c.ledger.HearsAll() {

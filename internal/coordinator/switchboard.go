@@ -23,7 +23,8 @@ func (c *Coordinator) noteSession(s *session, isOpen bool) {
 	if isOpen && !s.relayed {
 		own = append(own, s)
 	}
-	if c.sessionsOf[s.id] = own; len(own) == 0 {
+	c.sessionsOf[s.id] = own
+	if len(own) == 0 {
 		delete(c.sessionsOf, s.id)
 	}
 }

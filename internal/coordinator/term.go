@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
@@ -171,6 +172,7 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
 	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: inParallel, Seed: rand.Uint64()}
+	config.UnsentBytes = recipe.UnsentBytes(c.ledger.LastRecipe())
 	claimed, err := c.ledger.Claim(ctx)
 	if err != nil {
 		return nil, config, err
@@ -178,7 +180,7 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	if err := c.readCredence(ctx); err != nil {
 		return nil, config, err
 	}
-	config.Epoch = claimed.Epoch
+	config.Epoch, config.LeftBehind = claimed.Epoch, c.leftBehind(claimed.Epoch)
 	config.RecordedAt, _ = c.recordedAt.Load().(time.Time)
 	if config.Record, err = claimed.Rounds(ctx); err != nil {
 		return nil, config, err
@@ -206,7 +208,7 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 				c.enlist(t, s.id)
 			}
 			report.Host = computer.SeenFrom(c.computer, report.Host)
-			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Report: report}
+			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Person: s.person, Report: report}
 		}
 		t.conductor.Hear(now, arrivals...)
 	})
@@ -325,17 +327,20 @@ func (c *Coordinator) plan(t *term) {
 			t.conductor.Control(latest)
 			survey = t.conductor.Survey(now)
 		})
-		if c.beginEdition(t); survey == nil {
+		c.beginEdition(t)
+		if survey == nil {
 			continue
 		}
 		placed := c.watchdog.Begin(planning)
 		err := survey.Place()
-		if placed(); err != nil {
+		placed()
+		if err != nil {
 			c.log.Error("cannot place the peers", "error", err)
 			continue
 		}
 		var plan *pb.Plan
 		c.drive(t, func(time.Time) { plan = t.conductor.Propose(survey) })
+		c.watcher.surveyed.Store(survey)
 		if plan != nil && c.store(t, func(ctx context.Context) error { return t.ledger.StorePlan(ctx, plan) }) {
 			c.notePlan(t, plan)
 			c.drive(t, t.conductor.PlanStored)

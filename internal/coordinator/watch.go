@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
@@ -31,6 +32,8 @@ type watcher struct {
 	pb.UnimplementedWatchServer
 	*Coordinator
 	shown atomic.Pointer[pb.Glance] // nil unless this coordinator conducts
+
+	surveyed atomic.Pointer[survey.Survey] // the last that this coordinator has placed
 
 	invites   atomic.Pointer[[]*pb.InviteUse]
 	signsCode atomic.Bool // the run's own key does
@@ -51,7 +54,8 @@ func (w *watcher) run(ctx context.Context) {
 	w.running.Go(func() {
 		glances := 0
 		for range seen {
-			if w.readLedger(ctx); glances%creditEvery == 0 {
+			w.readLedger(ctx)
+			if glances%creditEvery == 0 {
 				w.readContributions(ctx)
 				w.readChronicle(ctx)
 			}
@@ -69,7 +73,8 @@ func (w *watcher) run(ctx context.Context) {
 		case lookedAt = <-time.After(every - time.Since(lookedAt)):
 		}
 		if glance := w.glance(ctx, every); glance != nil {
-			if every = observe.Every(glance); glance.Epoch > 0 {
+			every = observe.Every(glance)
+			if glance.Epoch > 0 {
 				w.rollCall.relieved.Store(true)
 			}
 			w.WithRecord(func(r *observe.Record) { r.See(time.Now(), glance) })
@@ -231,7 +236,8 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	overview.InTouch = overview.InTouch && w.rollCall.whyWaiting() == ""         // It seats nobody.
 	if hasGlanced := len(overview.Stages) > 0; hasGlanced && !overview.InTouch { // The last conductor's word is out of date.
 		for i, c := range overview.Coordinators {
-			if overview.Coordinators[i].State = observe.Missing; w.ledger.IsSound(c.Address) {
+			overview.Coordinators[i].State = observe.Missing
+			if w.ledger.IsSound(c.Address) {
 				overview.Coordinators[i].State = observe.StandingBy
 			}
 		}

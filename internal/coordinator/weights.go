@@ -47,7 +47,8 @@ func (r *readers) begin(id identity.ID, q queue) *turn {
 	others := 0
 	for reader, t := range r.turns[q] {
 		if time.Since(t.activeAt) < readerStalledAfter {
-			if others++; reader == id || others > 1 || time.Since(t.beganAt) < readerAloneFor {
+			others++
+			if reader == id || others > 1 || time.Since(t.beganAt) < readerAloneFor {
 				return nil
 			}
 		}

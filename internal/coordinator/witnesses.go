@@ -42,7 +42,8 @@ func (c *Coordinator) noteSteps(w *witnesses, receipts []*pb.Receipt) {
 func (w *witnesses) tell(routes map[uint64]route) {
 	for id, told := range w.told {
 		line := routes[id].session
-		if w.told[id] = line; line != nil && line != told {
+		w.told[id] = line
+		if line != nil && line != told {
 			line.send(&pb.Order{LastSteps: w.lastSteps})
 		} else if line != nil && len(w.fresh) > 0 {
 			line.send(&pb.Order{LastSteps: w.fresh})

@@ -127,7 +127,8 @@ func (e *Exporter) repeat(ctx context.Context, task func() error, news func() an
 				wait = 0
 			}
 			err := task()
-			if failedOn, failedAt, wait = on, time.Now(), min(max(firstRetry, 2*wait), latestRetry); err == nil {
+			failedOn, failedAt, wait = on, time.Now(), min(max(firstRetry, 2*wait), latestRetry)
+			if err == nil {
 				wait = 0
 			} else if ctx.Err() == nil {
 				e.Log.Error("a scheduled export has failed", "error", err, "again_in", wait)
@@ -182,11 +183,13 @@ func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64
 	if err != nil {
 		return err
 	}
-	if e.seenStep = newestStep; newestStep == 0 {
+	e.seenStep = newestStep
+	if newestStep == 0 {
 		return nil
 	}
 	if last == nil && e.awaitsScript.Load() {
-		if e.awaitedSince = cmp.Or(e.awaitedSince, now); now.Sub(e.awaitedSince) > scriptTakes {
+		e.awaitedSince = cmp.Or(e.awaitedSince, now)
+		if now.Sub(e.awaitedSince) > scriptTakes {
 			return errors.New("the first export waits for the archive's script, which has not got to work: mend it, or start the archive without it")
 		}
 		return nil

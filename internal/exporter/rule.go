@@ -87,7 +87,8 @@ func (ask Ledger) choose(ctx context.Context, store archivestore.Store, choice a
 		return model, Verdict{}, err
 	}
 	verdict := ask.judge(ctx, store, model.Snapshots())
-	if choice.Last = verdict.Last; model.Damage == "" && model.Doubted == nil && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
+	choice.Last = verdict.Last
+	if model.Damage == "" && model.Doubted == nil && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
 		return model, verdict, nil
 	}
 	model.Close()

@@ -40,25 +40,32 @@ type Run struct {
 	Machines span.Machines
 	// Loopback runs without the emulator, under the peers' own limits. It allows no faults.
 	Loopback bool
-	Progress io.Writer
+	// IsUnjudged leaves the history to `lab check`.
+	IsUnjudged bool
+	Progress   io.Writer
 	// Window, if set, is turned to the run's coordinators.
 	Window *page.Window
 }
 
 // Judge carries out the run, checks it and prints its table. It returns an error unless every round committed and no
-// promise was broken. Of several machines, only the first gets a report.
+// promise was broken. Of several machines, only the first gets a report, and an unjudged run gets none.
 func (run Run) Judge(ctx context.Context) (*check.Report, error) {
 	err := run.record(ctx)
-	if run.Machines.Index > 0 || err != nil && !errors.Is(err, errStuck) {
+	if run.Machines.Index > 0 || run.IsUnjudged || err != nil && !errors.Is(err, errStuck) {
 		return nil, err
 	}
 	fmt.Fprintf(run.Progress, "\nChecking %s\n\n", filepath.Join(run.Out, history.FileName))
-	report, checkErr := abandonable(ctx, func(dir string) (*check.Report, error) { return check.Folder(dir, 0) }, run.Out)
+	report, checkErr := Check(ctx, run.Out, 0)
 	if checkErr != nil {
 		return nil, errors.Join(err, checkErr)
 	}
 	fmt.Fprint(run.Progress, report.Table())
 	return report, errors.Join(err, report.Err())
+}
+
+// Check is check.Folder, until ctx ends.
+func Check(ctx context.Context, dir string, only uint64) (*check.Report, error) {
+	return abandonable(ctx, func(dir string) (*check.Report, error) { return check.Folder(dir, only) }, dir)
 }
 
 // record plays this machine's part of the run.

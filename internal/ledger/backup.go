@@ -62,7 +62,7 @@ func backup(ctx context.Context, dir, path string, mayRun func(*folder) bool, ta
 	}
 	defer caller.client.CloseIdleConnections()
 	response, err := caller.call(ctx, f.address, backupPath)
-	if dial := new(net.OpError); errors.As(err, &dial) && dial.Op == "dial" {
+	if dial := new(net.OpError); errors.As(err, &dial) && dial.Op == "dial" || err != nil && !mayRun(f) { // It may have just died.
 		return false, f.backupStopped(ctx, path)
 	}
 	if err != nil {

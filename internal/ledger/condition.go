@@ -12,10 +12,15 @@ type Condition struct {
 	Level int
 	// FillsIn is 0 unless its disk will be full within a day.
 	FillsIn time.Duration `json:",omitempty"`
+	// Serves is false while it starts, which goes on for some round trips after it has its vote.
+	Serves bool `json:",omitempty"`
 }
 
+// NoteServing sets that part of this coordinator's condition.
+func (l *Ledger) NoteServing(serves bool) { l.replica.serves.Store(serves) }
+
 func (m *monitor) condition() Condition {
-	return Condition{Level: wire.Spoken.Newest, FillsIn: m.outlook.FillsIn()}
+	return Condition{Level: wire.Spoken.Newest, FillsIn: m.outlook.FillsIn(), Serves: m.replica.serves.Load()}
 }
 
 // Conditions has each coordinator's last, by address. That of one which has not been heard is empty.

@@ -222,7 +222,7 @@ func (r *trial) awaitServing(after time.Time) (leader *process) {
 }
 
 // TestRandomCorruption damages one coordinator's files, while it or all are down. None may crash, or show a changed
-// receipt or a gap, and all must serve again. With -live, all run meanwhile. scripts/corrupt-ledger runs both for longer.
+// receipt or a gap, and all must serve again. With -live, all run meanwhile. scripts/checks/corrupt-ledger runs both for longer.
 func TestRandomCorruption(t *testing.T) {
 	t.Parallel()
 	r, random := newTrial(t), rand.New(rand.NewPCG(*faultSeed, 0))

@@ -21,7 +21,7 @@ const (
 
 // A heartbeat is what each coordinator that has caught up tells each other, every tick.
 type heartbeat struct {
-	From         string `json:",omitempty"` // An earlier build does not say.
+	From         string
 	ElectionTerm uint64
 	Suspicion    *suspicion `json:",omitempty"` // Nil while it hears its leader, or has none.
 	// Hung means that its disk does not answer, so that it can confirm nothing.

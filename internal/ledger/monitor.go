@@ -88,7 +88,7 @@ func (m *monitor) listen(ctx context.Context, address string) {
 	defer response.Body.Close()
 	for heartbeats, first := json.NewDecoder(response.Body), true; ; first = false {
 		var p heartbeat
-		if heartbeats.Decode(&p) != nil || (p.From != "" && p.From != address) { // Its name may lead to its successor by now.
+		if heartbeats.Decode(&p) != nil || p.From != address { // Its name may lead to its successor by now.
 			return
 		}
 		quiet.Reset(callTimeout)

@@ -311,7 +311,9 @@ func (rep *replica) isLed(ctx context.Context, server *etcdserver.EtcdServer) (i
 		return own.Leader != "", false
 	}
 	leader, others := rep.survey(ctx, []string{own.Leader})
-	return leader != nil && leader.Cluster == own.Cluster, len(others) > 0 && others[0].Leader == "" && !others[0].Running
+	// One of two voters that has lost the other is as good as stopped: they must both resume, and cannot while a learner names a leader.
+	hasStopped = len(others) > 0 && others[0].Leader == "" && (!others[0].Running || len(own.Voters) == 2)
+	return leader != nil && leader.Cluster == own.Cluster, hasStopped
 }
 
 func (rep *replica) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {

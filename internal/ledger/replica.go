@@ -54,6 +54,8 @@ type replica struct {
 	generation atomic.Uint64 // That of the log, or zero.
 	starts     atomic.Uint64 // How often the member has been started.
 
+	serves atomic.Bool // See Condition.
+
 	quarantined sync.Map // The damage, by member.
 
 	monitor atomic.Pointer[monitor] // Nil until the member has caught up.

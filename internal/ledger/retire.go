@@ -65,7 +65,7 @@ func (c caller) retire(ctx context.Context, coordinators []string) error {
 func (rep *replica) serveRetire(_ http.ResponseWriter, request *http.Request) error {
 	address := request.Header.Get(fromHeader)
 	answer, answers := <-rep.callAll(request.Context(), []string{address}, announcePath)
-	if answers && (len(answer) == 0 || string(answer) == address) { // Its name may lead to its successor by now. An earlier build does not say who it is.
+	if answers && string(answer) == address { // Its name may lead to its successor by now.
 		return fmt.Errorf("%w: that coordinator is running, and would join again at once: stop it for good first", errStays)
 	}
 	_, err := rep.changeMembers(request.Context(), address, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {

@@ -73,7 +73,8 @@ func readTable(text, column string) (list List, err error) {
 			list.header = nil
 			continue
 		}
-		if list.column = slices.IndexFunc(list.header, isColumn); slices.ContainsFunc(list.header[list.column+1:], isColumn) {
+		list.column = slices.IndexFunc(list.header, isColumn)
+		if slices.ContainsFunc(list.header[list.column+1:], isColumn) {
 			return list, fmt.Errorf("two columns are called %q: rename one", column)
 		}
 		list.rows, err = readRows(table, len(list.header))
@@ -91,29 +92,33 @@ func readRows(table *csv.Reader, width int) (rows []row, err error) {
 			return nil, fmt.Errorf("%w: mend its quotes, or save it again from a spreadsheet", err)
 		}
 		line, _ := table.FieldPos(0)
-		if cells = append(cells, make([]string, width)...); !isBlank(cells[width:]) {
+		cells = append(cells, make([]string, width)...)
+		if !isBlank(cells[width:]) {
 			return nil, fmt.Errorf("line %d has more cells than the header: put quotes round any that has a %q", line, table.Comma)
 		}
 		rows = append(rows, row{line, cells[:width]})
 	}
 }
 
-func (l List) check() error {
+// check names every line that is at fault, so that a list of hundreds is mended in one go.
+func (l List) check() (faults error) {
 	lineOf := map[identity.ID]int{}
 	for _, r := range l.rows {
 		name := identity.TidyName(r.cells[l.column])
-		if identity.CheckName(name) != nil {
-			return fmt.Errorf("line %d: %q cannot be a person's name: give 1 to 64 bytes of printable text, which is neither an ID nor %q", r.line, name, identity.ArchiveName)
+		switch first, isTaken := lineOf[identity.PersonID(name)]; {
+		case identity.CheckName(name) != nil:
+			faults = errors.Join(faults, fmt.Errorf("line %d: %q cannot be a person's name: give 1 to 64 bytes of printable text, which is neither an ID nor %q",
+				r.line, name, identity.ArchiveName))
+		case isTaken:
+			faults = errors.Join(faults, fmt.Errorf("lines %d and %d both name %q, who would have one credit and one ban: drop one, or tell them apart", first, r.line, name))
+		default:
+			lineOf[identity.PersonID(name)] = r.line
 		}
-		if first, isTaken := lineOf[identity.PersonID(name)]; isTaken {
-			return fmt.Errorf("lines %d and %d both name %q, who would have one credit and one ban: drop one, or tell them apart", first, r.line, name)
-		}
-		lineOf[identity.PersonID(name)] = r.line
 	}
 	if len(l.rows) == 0 {
 		return errors.New("it has no names: write one on each line")
 	}
-	return nil
+	return faults
 }
 
 // Write gives the list as CSV, with a last column of invites.

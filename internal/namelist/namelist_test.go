@@ -38,6 +38,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 func TestAListThatMayMeanSomethingElseIsRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"Ada\nBo\n ADA", "", "lines 1 and 3"},
+		{"Ada\nada\nBo\narchive\nbo", "", "lines 3 and 5"},
 		{"Zo\xeb", "", "UTF-8"},
 		{"Ada\ta@b", "", "--column"},
 		{"\n", "", "no names"},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger/chronicle"
-	"github.com/commonweal/swarmweave/internal/ledger/credit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -19,6 +18,8 @@ type Learning struct {
 	// Samples are those of the whole run, less what it has given up.
 	Samples     float64 `json:"samples"`
 	SamplesPerS float64 `json:"samples_per_s"`
+	// SamplesLeft is nil unless the trainers know the run's length.
+	SamplesLeft *float64 `json:"samples_left,omitempty"`
 	// Losses are those of the last steps whose trainers gave any, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
 	// Curve is over the whole run. Each point is the mean of the steps since the one before.
@@ -94,7 +95,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 
 func (r *Record) learning(now time.Time, verdict string) Learning {
 	learning := Learning{
-		Unit: unitOf(r.settings), Samples: r.whole.weight, Losses: slices.Clone(r.lossCurve), Curve: r.whole.curve(), HeldOut: r.heldOut(),
+		Unit: unitOf(r.settings), Samples: r.whole.weight, SamplesLeft: r.whole.weightLeft, Losses: slices.Clone(r.lossCurve), Curve: r.whole.curve(), HeldOut: r.heldOut(),
 		Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep(),
 	}
 	if verdict == Healthy || verdict == Strained {
@@ -124,47 +125,3 @@ func (r *Record) samplesPerS() (rate float64) {
 	}
 	return rate
 }
-
-// A Contribution is what one volunteer has given since the run began.
-type Contribution struct {
-	Who
-	// Machines is 0 unless it is a person's, whose ID is then no peer's.
-	Machines uint32 `json:"machines,omitempty"`
-	Steps    uint64 `json:"steps"`
-	// Samples is the sum of its weights, and Share that as a part of everybody's.
-	Samples float64 `json:"samples"`
-	Share   float64 `json:"share"`
-	// Unit is the word for its samples.
-	Unit string `json:"unit"`
-	// Aggregated is how many whole vectors its slices add up to.
-	Aggregated float64 `json:"aggregated"`
-}
-
-// ContributionsIn puts the ledger's sums into the words of the page.
-func ContributionsIn(settings *pb.Settings, lines []*pb.Account_Line) []Contribution {
-	contributions, total := []Contribution{}, 0.0
-	for _, line := range lines {
-		total += line.Weight
-	}
-	for _, line := range credit.ByPerson(lines) {
-		c := Contribution{Who: whoIs(line.Id, line.Name), Machines: line.Machines, Steps: line.Steps, Samples: line.Weight, Unit: unitOf(settings), Aggregated: rounded(line.Aggregated)}
-		if total > 0 {
-			c.Share = line.Weight / total
-		}
-		contributions = append(contributions, c)
-	}
-	return contributions
-}
-
-// Credited takes the ledger's latest sums.
-func (r *Record) Credited(lines []*pb.Account_Line) {
-	r.contributions = ContributionsIn(r.settings, lines)
-	for _, line := range lines {
-		if p := r.peers[line.Id]; p != nil {
-			p.Person = Printable(line.GetPerson())
-		}
-	}
-}
-
-// Contributions lists the volunteers, those who gave most first.
-func (r *Record) Contributions() []Contribution { return append([]Contribution{}, r.contributions...) }

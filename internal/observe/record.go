@@ -45,12 +45,13 @@ type Record struct {
 	// firstOpen is, by stage, the step that was open at the first glance. Earlier ones are shown, but not counted again.
 	firstOpen []uint64
 
-	samples       float64
-	lossCurve     []Loss
-	whole         wholeRun
-	speeds        []Speed
-	trend         trend
-	contributions []Contribution
+	samples        float64
+	lossCurve      []Loss
+	whole          wholeRun
+	speeds         []Speed
+	trend          trend
+	contributions  []Contribution
+	contributionOf map[string]int // by ID
 }
 
 // A turn is one step of one stage.

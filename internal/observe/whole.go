@@ -14,7 +14,7 @@ type wholeRun struct {
 	rollbacks  []*pb.Rollback
 	heldOut    []*pb.Exports_Loss
 	weight     float64
-	weightLeft float64
+	weightLeft *float64
 	// Each span has 2^halvings losses, but for the last.
 	spans    []lossSpan
 	halvings int
@@ -39,7 +39,7 @@ func (r *Record) Chronicled(after uint64, more *pb.Chronicle) (isTaken bool) {
 		return false
 	}
 	if len(more.Steps) > 0 {
-		w.weightLeft = more.GetWeightLeft()
+		w.weightLeft = more.WeightLeft
 	}
 	w.lastStep, w.rollbacks, w.heldOut = more.LastStep, more.Rollbacks, more.HeldOut
 	for _, figures := range more.Steps {
@@ -77,11 +77,14 @@ func (w *wholeRun) curve() (losses []Loss) {
 
 // finishAtMs is 0 unless the run's length and speed are known, and its end is within a century.
 func (r *Record) finishAtMs(now time.Time) int64 {
+	if r.whole.weightLeft == nil {
+		return 0
+	}
 	var speeds []float64
 	for _, speed := range r.speeds {
 		speeds = append(speeds, speed.SamplesPerS)
 	}
-	if leftS := r.whole.weightLeft / median(speeds); leftS > 0 && leftS < (100*365*day).Seconds() {
+	if leftS := *r.whole.weightLeft / median(speeds); leftS > 0 && leftS < (100*365*day).Seconds() {
 		return now.UnixMilli() + int64(1000*leftS)
 	}
 	return 0

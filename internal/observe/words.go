@@ -43,6 +43,17 @@ func Figure[F float32 | float64](number F) string {
 	return strconv.FormatFloat(float64(number), 'f', 0, 64)
 }
 
+// Compact writes a large count in three digits, as in 1.25B.
+func Compact(count float64) string {
+	for _, unit := range []string{"", "K", "M", "B", "T"} {
+		if count < 999.5 {
+			return strconv.FormatFloat(math.Round(count*100)/100, 'g', 3, 64) + unit
+		}
+		count /= 1000
+	}
+	return strconv.FormatFloat(count*1e15, 'g', 2, 64)
+}
+
 // Duration writes seconds in a unit that suits them.
 func Duration(seconds float64) string {
 	switch {

@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Bans are the peers that have been revoked and the invites that have been withdrawn, under a coordinator's seal.
+// Bans are the peers that have been revoked and the invites and credits that have been withdrawn, under a coordinator's seal.
 type Bans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revoked       []uint64               `protobuf:"fixed64,1,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
@@ -400,6 +400,7 @@ type RevokeRequest struct {
 	// The name is a person's.
 	Person        bool `protobuf:"varint,590,opt,name=person,proto3" json:"person,omitempty"`
 	AndItsInvite  bool `protobuf:"varint,2,opt,name=and_its_invite,json=andItsInvite,proto3" json:"and_its_invite,omitempty"`
+	AndItsCredit  bool `protobuf:"varint,3,opt,name=and_its_credit,json=andItsCredit,proto3" json:"and_its_credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,143 @@ func (x *RevokeRequest) GetAndItsInvite() bool {
 	return false
 }
 
+func (x *RevokeRequest) GetAndItsCredit() bool {
+	if x != nil {
+		return x.AndItsCredit
+	}
+	return false
+}
+
+type CreditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditRequest) Reset() {
+	*x = CreditRequest{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditRequest) ProtoMessage() {}
+
+func (x *CreditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditRequest.ProtoReflect.Descriptor instead.
+func (*CreditRequest) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7}
+}
+
+// A Credit is a person's, or that of a machine which is nobody's. It is empty until a step has counted one.
+type Credit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Zero unless it is a person's.
+	Machines      uint32  `protobuf:"varint,2,opt,name=machines,proto3" json:"machines,omitempty"`
+	Steps         uint64  `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
+	Weight        float64 `protobuf:"fixed64,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Unit          string  `protobuf:"bytes,5,opt,name=unit,proto3" json:"unit,omitempty"`
+	Rank          uint32  `protobuf:"varint,6,opt,name=rank,proto3" json:"rank,omitempty"`
+	Of            uint32  `protobuf:"varint,7,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Credit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Credit) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
+func (x *Credit) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Credit) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Credit) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+func (x *Credit) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Credit) GetOf() uint32 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 // A Seat is one place in a stage. Seats keep their order for as long as the plan does.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +627,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +639,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +652,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seat) GetId() uint64 {
@@ -636,7 +774,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +786,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +799,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetAnyWeight() bool {
@@ -710,7 +848,9 @@ type Schedule struct {
 	// That of the plan's controls.
 	RunState           Controls_State `protobuf:"varint,100,opt,name=run_state,json=runState,proto3,enum=swarmweave.v1.Controls_State" json:"run_state,omitempty"`
 	LearningRateFactor float64        `protobuf:"fixed64,855,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
-	Edition            *Edition       `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The version in which the step goes on. No later step of a pipeline opens beside it in another.
+	Protocol uint32   `protobuf:"varint,800,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Edition  *Edition `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
 	// Another edition is coming, so trainers have nothing to do but the last step's checkpoint.
 	Changing bool `protobuf:"varint,591,opt,name=changing,proto3" json:"changing,omitempty"`
 	// Only at a peer: the bytes that it was sent, which end in their MAC. It shows a later conductor these and no other field.
@@ -734,7 +874,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +886,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +899,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Schedule) GetEpoch() uint64 {
@@ -867,6 +1007,13 @@ func (x *Schedule) GetLearningRateFactor() float64 {
 	return 0
 }
 
+func (x *Schedule) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 func (x *Schedule) GetEdition() *Edition {
 	if x != nil {
 		return x.Edition
@@ -967,7 +1114,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1126,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1139,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Estimate) GetUp() float32 {
@@ -1133,7 +1280,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1292,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1305,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pace) GetSerial() uint64 {
@@ -1265,7 +1412,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1424,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1437,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Duty) GetStage() uint32 {
@@ -1326,7 +1473,7 @@ type Ring struct {
 
 func (x *Ring) Reset() {
 	*x = Ring{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1485,7 @@ func (x *Ring) String() string {
 func (*Ring) ProtoMessage() {}
 
 func (x *Ring) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1498,7 @@ func (x *Ring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ring.ProtoReflect.Descriptor instead.
 func (*Ring) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ring) GetNumber() uint64 {
@@ -1381,7 +1528,7 @@ type Rest struct {
 
 func (x *Rest) Reset() {
 	*x = Rest{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1540,7 @@ func (x *Rest) String() string {
 func (*Rest) ProtoMessage() {}
 
 func (x *Rest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1553,7 @@ func (x *Rest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rest.ProtoReflect.Descriptor instead.
 func (*Rest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rest) GetSleeps() bool {
@@ -1484,7 +1631,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1643,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1656,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -1751,7 +1898,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1910,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1923,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1868,7 +2015,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2027,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2040,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -2017,7 +2164,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2176,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2189,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -2088,7 +2235,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2247,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2260,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -2177,7 +2324,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2336,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2349,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -2295,7 +2442,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2454,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2467,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -2405,7 +2552,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2564,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2577,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -2685,7 +2832,7 @@ type Schedule_Excerpt struct {
 
 func (x *Schedule_Excerpt) Reset() {
 	*x = Schedule_Excerpt{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2844,7 @@ func (x *Schedule_Excerpt) String() string {
 func (*Schedule_Excerpt) ProtoMessage() {}
 
 func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2857,7 @@ func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Excerpt.ProtoReflect.Descriptor instead.
 func (*Schedule_Excerpt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Schedule_Excerpt) GetPlaces() []uint32 {
@@ -2745,7 +2892,7 @@ type Schedule_Span struct {
 
 func (x *Schedule_Span) Reset() {
 	*x = Schedule_Span{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2904,7 @@ func (x *Schedule_Span) String() string {
 func (*Schedule_Span) ProtoMessage() {}
 
 func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2917,7 @@ func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Span.ProtoReflect.Descriptor instead.
 func (*Schedule_Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Schedule_Span) GetFrom() float64 {
@@ -2804,7 +2951,7 @@ type Schedule_Summary struct {
 
 func (x *Schedule_Summary) Reset() {
 	*x = Schedule_Summary{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2963,7 @@ func (x *Schedule_Summary) String() string {
 func (*Schedule_Summary) ProtoMessage() {}
 
 func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2976,7 @@ func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Summary.ProtoReflect.Descriptor instead.
 func (*Schedule_Summary) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 2}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *Schedule_Summary) GetSeats() uint32 {
@@ -2877,7 +3024,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3036,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3049,7 @@ func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate_Path.ProtoReflect.Descriptor instead.
 func (*Estimate_Path) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Estimate_Path) GetTo() uint64 {
@@ -2941,7 +3088,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3100,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3113,7 @@ func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Flow.ProtoReflect.Descriptor instead.
 func (*Pace_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Pace_Flow) GetSeat() uint32 {
@@ -3039,7 +3186,7 @@ type Pace_Level struct {
 
 func (x *Pace_Level) Reset() {
 	*x = Pace_Level{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3198,7 @@ func (x *Pace_Level) String() string {
 func (*Pace_Level) ProtoMessage() {}
 
 func (x *Pace_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3211,7 @@ func (x *Pace_Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Level.ProtoReflect.Descriptor instead.
 func (*Pace_Level) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Pace_Level) GetUrgentS() float32 {
@@ -3108,7 +3255,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3267,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3280,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -3214,7 +3361,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3373,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3386,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Traffic_Neighbour) GetId() uint64 {
@@ -3328,7 +3475,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[31]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3487,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[31]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3500,7 @@ func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
 func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Traffic_Uplink) GetBudget() float32 {
@@ -3388,7 +3535,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1bswarmweave/v1/witness.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/probe.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1bswarmweave/v1/witness.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3413,11 +3560,21 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05exact\x18\x03 \x01(\bR\x05exact\x12'\n" +
 	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12;\n" +
-	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"b\n" +
+	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"\x88\x01\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\bR\x06person\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xf2\x03\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\x12$\n" +
+	"\x0eand_its_credit\x18\x03 \x01(\bR\fandItsCredit\"\x0f\n" +
+	"\rCreditRequest\"\x9e\x01\n" +
+	"\x06Credit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bmachines\x18\x02 \x01(\rR\bmachines\x12\x14\n" +
+	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x12\n" +
+	"\x04unit\x18\x05 \x01(\tR\x04unit\x12\x12\n" +
+	"\x04rank\x18\x06 \x01(\rR\x04rank\x12\x0e\n" +
+	"\x02of\x18\a \x01(\rR\x02of\"\xf2\x03\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3443,7 +3600,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xd0\t\n" +
+	"patienceMs\"\xed\t\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3462,7 +3619,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\vawaits_more\x18\x1f \x01(\bR\n" +
 	"awaitsMore\x12:\n" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x121\n" +
-	"\x14learning_rate_factor\x18\xd7\x06 \x01(\x01R\x12learningRateFactor\x121\n" +
+	"\x14learning_rate_factor\x18\xd7\x06 \x01(\x01R\x12learningRateFactor\x12\x1b\n" +
+	"\bprotocol\x18\xa0\x06 \x01(\rR\bprotocol\x121\n" +
 	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12\x1b\n" +
 	"\bchanging\x18\xcf\x04 \x01(\bR\bchanging\x12\x17\n" +
 	"\x06sealed\x18\x9c\x04 \x01(\fR\x06sealed\x12-\n" +
@@ -3727,19 +3885,22 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
-	"\x16_over_limit_with_aside2\xfd\x06\n" +
+	"\x16_over_limit_with_aside2\xf9\a\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
 	"\vCheckRecipe\x12\x15.swarmweave.v1.Recipe\x1a\x1a.swarmweave.v1.RecipeReply\x12[\n" +
 	"\x13AgreeOnFirstWeights\x12\".swarmweave.v1.FirstWeightsRequest\x1a .swarmweave.v1.FirstWeightsReply\x12K\n" +
 	"\vReadWeights\x12\x1d.swarmweave.v1.WeightsRequest\x1a\x1b.swarmweave.v1.WeightsPiece0\x01\x128\n" +
-	"\x04Deal\x12\x1a.swarmweave.v1.DealRequest\x1a\x14.swarmweave.v1.Dealt\x129\n" +
+	"\x04Deal\x12\x1a.swarmweave.v1.DealRequest\x1a\x14.swarmweave.v1.Dealt\x127\n" +
+	"\aCompare\x12\x14.swarmweave.v1.Probe\x1a\x16.swarmweave.v1.Finding\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
 	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12P\n" +
 	"\x0fReadCheckpoints\x12!.swarmweave.v1.CheckpointsRequest\x1a\x1a.swarmweave.v1.Checkpoints\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.Volunteer\x125\n" +
-	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.Bans\x12<\n" +
+	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.Bans\x12A\n" +
+	"\n" +
+	"ReadCredit\x12\x1c.swarmweave.v1.CreditRequest\x1a\x15.swarmweave.v1.Credit\x12<\n" +
 	"\x04Copy\x12\x1a.swarmweave.v1.CopyRequest\x1a\x18.swarmweave.v1.CopyReply\x127\n" +
 	"\bGiveBack\x12\x14.swarmweave.v1.Offer\x1a\x15.swarmweave.v1.WantedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
@@ -3755,7 +3916,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Bans)(nil),                // 0: swarmweave.v1.Bans
 	(*EnrolRequest)(nil),        // 1: swarmweave.v1.EnrolRequest
@@ -3764,160 +3925,168 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*DialBackReply)(nil),       // 4: swarmweave.v1.DialBackReply
 	(*OutcomeRequest)(nil),      // 5: swarmweave.v1.OutcomeRequest
 	(*RevokeRequest)(nil),       // 6: swarmweave.v1.RevokeRequest
-	(*Seat)(nil),                // 7: swarmweave.v1.Seat
-	(*Hold)(nil),                // 8: swarmweave.v1.Hold
-	(*Schedule)(nil),            // 9: swarmweave.v1.Schedule
-	(*Estimate)(nil),            // 10: swarmweave.v1.Estimate
-	(*Pace)(nil),                // 11: swarmweave.v1.Pace
-	(*Duty)(nil),                // 12: swarmweave.v1.Duty
-	(*Ring)(nil),                // 13: swarmweave.v1.Ring
-	(*Rest)(nil),                // 14: swarmweave.v1.Rest
-	(*Order)(nil),               // 15: swarmweave.v1.Order
-	(*Hello)(nil),               // 16: swarmweave.v1.Hello
-	(*Progress)(nil),            // 17: swarmweave.v1.Progress
-	(*Norms)(nil),               // 18: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 19: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 20: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 21: swarmweave.v1.Miss
-	(*Report)(nil),              // 22: swarmweave.v1.Report
-	(*Schedule_Excerpt)(nil),    // 23: swarmweave.v1.Schedule.Excerpt
-	(*Schedule_Span)(nil),       // 24: swarmweave.v1.Schedule.Span
-	(*Schedule_Summary)(nil),    // 25: swarmweave.v1.Schedule.Summary
-	(*Estimate_Path)(nil),       // 26: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 27: swarmweave.v1.Pace.Flow
-	(*Pace_Level)(nil),          // 28: swarmweave.v1.Pace.Level
-	(*Progress_Flow)(nil),       // 29: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 30: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 31: swarmweave.v1.Traffic.Uplink
-	nil,                         // 32: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 33: swarmweave.v1.Mark
-	(*Testimony)(nil),           // 34: swarmweave.v1.Testimony
-	(*Drop)(nil),                // 35: swarmweave.v1.Drop
-	(*Range)(nil),               // 36: swarmweave.v1.Range
-	(*Contribution)(nil),        // 37: swarmweave.v1.Contribution
-	(*Slice)(nil),               // 38: swarmweave.v1.Slice
-	(Controls_State)(0),         // 39: swarmweave.v1.Controls.State
-	(*Edition)(nil),             // 40: swarmweave.v1.Edition
-	(*Bounds)(nil),              // 41: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 42: swarmweave.v1.Receipt
-	(*WorkOrder)(nil),           // 43: swarmweave.v1.WorkOrder
-	(*Source_Holder)(nil),       // 44: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 45: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 46: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 47: swarmweave.v1.Position
-	(*Controls)(nil),            // 48: swarmweave.v1.Controls
-	(*Measures)(nil),            // 49: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 50: swarmweave.v1.Sketch
-	(*Course)(nil),              // 51: swarmweave.v1.Course
-	(*Host)(nil),                // 52: swarmweave.v1.Host
-	(*WorkReport)(nil),          // 53: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 54: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 55: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 56: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 57: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 58: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 59: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 60: swarmweave.v1.CheckpointsRequest
-	(*CopyRequest)(nil),         // 61: swarmweave.v1.CopyRequest
-	(*Offer)(nil),               // 62: swarmweave.v1.Offer
-	(*RecipeReply)(nil),         // 63: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 64: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 65: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 66: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 67: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 68: swarmweave.v1.Volunteer
-	(*CopyReply)(nil),           // 69: swarmweave.v1.CopyReply
-	(*Wanted)(nil),              // 70: swarmweave.v1.Wanted
+	(*CreditRequest)(nil),       // 7: swarmweave.v1.CreditRequest
+	(*Credit)(nil),              // 8: swarmweave.v1.Credit
+	(*Seat)(nil),                // 9: swarmweave.v1.Seat
+	(*Hold)(nil),                // 10: swarmweave.v1.Hold
+	(*Schedule)(nil),            // 11: swarmweave.v1.Schedule
+	(*Estimate)(nil),            // 12: swarmweave.v1.Estimate
+	(*Pace)(nil),                // 13: swarmweave.v1.Pace
+	(*Duty)(nil),                // 14: swarmweave.v1.Duty
+	(*Ring)(nil),                // 15: swarmweave.v1.Ring
+	(*Rest)(nil),                // 16: swarmweave.v1.Rest
+	(*Order)(nil),               // 17: swarmweave.v1.Order
+	(*Hello)(nil),               // 18: swarmweave.v1.Hello
+	(*Progress)(nil),            // 19: swarmweave.v1.Progress
+	(*Norms)(nil),               // 20: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 21: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 22: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 23: swarmweave.v1.Miss
+	(*Report)(nil),              // 24: swarmweave.v1.Report
+	(*Schedule_Excerpt)(nil),    // 25: swarmweave.v1.Schedule.Excerpt
+	(*Schedule_Span)(nil),       // 26: swarmweave.v1.Schedule.Span
+	(*Schedule_Summary)(nil),    // 27: swarmweave.v1.Schedule.Summary
+	(*Estimate_Path)(nil),       // 28: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 29: swarmweave.v1.Pace.Flow
+	(*Pace_Level)(nil),          // 30: swarmweave.v1.Pace.Level
+	(*Progress_Flow)(nil),       // 31: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 32: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 33: swarmweave.v1.Traffic.Uplink
+	nil,                         // 34: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 35: swarmweave.v1.Mark
+	(*Testimony)(nil),           // 36: swarmweave.v1.Testimony
+	(*Drop)(nil),                // 37: swarmweave.v1.Drop
+	(*Range)(nil),               // 38: swarmweave.v1.Range
+	(*Contribution)(nil),        // 39: swarmweave.v1.Contribution
+	(*Slice)(nil),               // 40: swarmweave.v1.Slice
+	(Controls_State)(0),         // 41: swarmweave.v1.Controls.State
+	(*Edition)(nil),             // 42: swarmweave.v1.Edition
+	(*Bounds)(nil),              // 43: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 44: swarmweave.v1.Receipt
+	(*WorkOrder)(nil),           // 45: swarmweave.v1.WorkOrder
+	(*Source_Holder)(nil),       // 46: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 47: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 48: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 49: swarmweave.v1.Position
+	(*Controls)(nil),            // 50: swarmweave.v1.Controls
+	(*Measures)(nil),            // 51: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 52: swarmweave.v1.Sketch
+	(*Course)(nil),              // 53: swarmweave.v1.Course
+	(*Host)(nil),                // 54: swarmweave.v1.Host
+	(*WorkReport)(nil),          // 55: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 56: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 57: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 58: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 59: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 60: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 61: swarmweave.v1.DealRequest
+	(*Probe)(nil),               // 62: swarmweave.v1.Probe
+	(*CheckpointsRequest)(nil),  // 63: swarmweave.v1.CheckpointsRequest
+	(*CopyRequest)(nil),         // 64: swarmweave.v1.CopyRequest
+	(*Offer)(nil),               // 65: swarmweave.v1.Offer
+	(*RecipeReply)(nil),         // 66: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 67: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 68: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 69: swarmweave.v1.Dealt
+	(*Finding)(nil),             // 70: swarmweave.v1.Finding
+	(*Checkpoints)(nil),         // 71: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 72: swarmweave.v1.Volunteer
+	(*CopyReply)(nil),           // 73: swarmweave.v1.CopyReply
+	(*Wanted)(nil),              // 74: swarmweave.v1.Wanted
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	34, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	35, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	36, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
-	8,  // 4: swarmweave.v1.Seat.hold:type_name -> swarmweave.v1.Hold
-	37, // 5: swarmweave.v1.Seat.contributions:type_name -> swarmweave.v1.Contribution
-	7,  // 6: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	38, // 7: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	38, // 8: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	39, // 9: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	40, // 10: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
-	41, // 11: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	23, // 12: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	26, // 13: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	27, // 14: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	10, // 15: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	28, // 16: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	9,  // 17: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	11, // 18: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	42, // 19: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	9,  // 20: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	43, // 21: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
-	11, // 22: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	12, // 23: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	44, // 24: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	44, // 25: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	45, // 26: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	46, // 27: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	47, // 28: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	14, // 29: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	48, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	13, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	34, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	42, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
-	10, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	9,  // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 37: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	49, // 38: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	30, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	31, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	50, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	51, // 42: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
-	37, // 43: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
-	16, // 44: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	52, // 45: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
-	20, // 46: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	21, // 47: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	17, // 48: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	22, // 49: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	53, // 50: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	19, // 51: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	54, // 52: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	55, // 53: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	33, // 54: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 55: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	34, // 56: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 57: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 58: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 59: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	35, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	36, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	37, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	38, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	10, // 4: swarmweave.v1.Seat.hold:type_name -> swarmweave.v1.Hold
+	39, // 5: swarmweave.v1.Seat.contributions:type_name -> swarmweave.v1.Contribution
+	9,  // 6: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	40, // 7: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	40, // 8: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	41, // 9: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	42, // 10: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
+	43, // 11: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	25, // 12: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	28, // 13: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	29, // 14: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	12, // 15: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	30, // 16: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	11, // 17: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	13, // 18: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	44, // 19: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	11, // 20: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	45, // 21: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
+	13, // 22: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	14, // 23: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	46, // 24: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	46, // 25: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	47, // 26: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	48, // 27: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	49, // 28: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	16, // 29: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	50, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	15, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	36, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	44, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
+	12, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	11, // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	31, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	20, // 37: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	51, // 38: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	32, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	33, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	52, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	53, // 42: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
+	39, // 43: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
+	18, // 44: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	54, // 45: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	22, // 46: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	23, // 47: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	19, // 48: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	24, // 49: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	55, // 50: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	21, // 51: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	56, // 52: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	57, // 53: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	35, // 54: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	36, // 55: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	36, // 56: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	34, // 57: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	27, // 58: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	26, // 59: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
 	1,  // 60: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
 	3,  // 61: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	56, // 62: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	57, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	58, // 64: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	59, // 65: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 66: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 67: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	60, // 68: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 69: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 70: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	61, // 71: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
-	62, // 72: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
-	2,  // 73: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 74: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	63, // 75: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	64, // 76: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	65, // 77: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	66, // 78: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 79: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	42, // 80: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	67, // 81: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	68, // 82: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 83: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	69, // 84: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
-	70, // 85: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
-	73, // [73:86] is the sub-list for method output_type
-	60, // [60:73] is the sub-list for method input_type
+	58, // 62: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	59, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	60, // 64: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	61, // 65: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	62, // 66: swarmweave.v1.Coordinator.Compare:input_type -> swarmweave.v1.Probe
+	24, // 67: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 68: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	63, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 70: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 71: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	7,  // 72: swarmweave.v1.Coordinator.ReadCredit:input_type -> swarmweave.v1.CreditRequest
+	64, // 73: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
+	65, // 74: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
+	2,  // 75: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 76: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	66, // 77: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	67, // 78: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	68, // 79: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	69, // 80: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	70, // 81: swarmweave.v1.Coordinator.Compare:output_type -> swarmweave.v1.Finding
+	17, // 82: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	44, // 83: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	71, // 84: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	72, // 85: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 86: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	8,  // 87: swarmweave.v1.Coordinator.ReadCredit:output_type -> swarmweave.v1.Credit
+	73, // 88: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
+	74, // 89: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
+	75, // [75:90] is the sub-list for method output_type
+	60, // [60:75] is the sub-list for method input_type
 	60, // [60:60] is the sub-list for extension type_name
 	60, // [60:60] is the sub-list for extension extendee
 	0,  // [0:60] is the sub-list for field type_name
@@ -3932,26 +4101,27 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
+	file_swarmweave_v1_probe_proto_init()
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_witness_proto_init()
-	file_swarmweave_v1_control_proto_msgTypes[7].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[9].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[30].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,11 +28,13 @@ const (
 	Coordinator_AgreeOnFirstWeights_FullMethodName = "/swarmweave.v1.Coordinator/AgreeOnFirstWeights"
 	Coordinator_ReadWeights_FullMethodName         = "/swarmweave.v1.Coordinator/ReadWeights"
 	Coordinator_Deal_FullMethodName                = "/swarmweave.v1.Coordinator/Deal"
+	Coordinator_Compare_FullMethodName             = "/swarmweave.v1.Coordinator/Compare"
 	Coordinator_Attend_FullMethodName              = "/swarmweave.v1.Coordinator/Attend"
 	Coordinator_Outcome_FullMethodName             = "/swarmweave.v1.Coordinator/Outcome"
 	Coordinator_ReadCheckpoints_FullMethodName     = "/swarmweave.v1.Coordinator/ReadCheckpoints"
 	Coordinator_Revoke_FullMethodName              = "/swarmweave.v1.Coordinator/Revoke"
 	Coordinator_TradeBans_FullMethodName           = "/swarmweave.v1.Coordinator/TradeBans"
+	Coordinator_ReadCredit_FullMethodName          = "/swarmweave.v1.Coordinator/ReadCredit"
 	Coordinator_Copy_FullMethodName                = "/swarmweave.v1.Coordinator/Copy"
 	Coordinator_GiveBack_FullMethodName            = "/swarmweave.v1.Coordinator/GiveBack"
 )
@@ -53,6 +55,8 @@ type CoordinatorClient interface {
 	ReadWeights(ctx context.Context, in *WeightsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WeightsPiece], error)
 	// Deal gives the caller places in the run's stream of samples, which nobody else is given.
 	Deal(ctx context.Context, in *DealRequest, opts ...grpc.CallOption) (*Dealt, error)
+	// Compare holds a trainer's answer to a common question against those of its stage's others.
+	Compare(ctx context.Context, in *Probe, opts ...grpc.CallOption) (*Finding, error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error)
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -63,6 +67,8 @@ type CoordinatorClient interface {
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error)
 	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
 	TradeBans(ctx context.Context, in *Bans, opts ...grpc.CallOption) (*Bans, error)
+	// ReadCredit says what the caller has given to the run, as of some seconds ago.
+	ReadCredit(ctx context.Context, in *CreditRequest, opts ...grpc.CallOption) (*Credit, error)
 	// Copy keeps a witness up with the ledger's records.
 	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*CopyReply, error)
 	// GiveBack takes what a witness has kept, while the ledger is old.
@@ -146,6 +152,16 @@ func (c *coordinatorClient) Deal(ctx context.Context, in *DealRequest, opts ...g
 	return out, nil
 }
 
+func (c *coordinatorClient) Compare(ctx context.Context, in *Probe, opts ...grpc.CallOption) (*Finding, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Finding)
+	err := c.cc.Invoke(ctx, Coordinator_Compare_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Coordinator_ServiceDesc.Streams[1], Coordinator_Attend_FullMethodName, cOpts...)
@@ -199,6 +215,16 @@ func (c *coordinatorClient) TradeBans(ctx context.Context, in *Bans, opts ...grp
 	return out, nil
 }
 
+func (c *coordinatorClient) ReadCredit(ctx context.Context, in *CreditRequest, opts ...grpc.CallOption) (*Credit, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Credit)
+	err := c.cc.Invoke(ctx, Coordinator_ReadCredit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*CopyReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CopyReply)
@@ -235,6 +261,8 @@ type CoordinatorServer interface {
 	ReadWeights(*WeightsRequest, grpc.ServerStreamingServer[WeightsPiece]) error
 	// Deal gives the caller places in the run's stream of samples, which nobody else is given.
 	Deal(context.Context, *DealRequest) (*Dealt, error)
+	// Compare holds a trainer's answer to a common question against those of its stage's others.
+	Compare(context.Context, *Probe) (*Finding, error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(grpc.BidiStreamingServer[Report, Order]) error
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -245,6 +273,8 @@ type CoordinatorServer interface {
 	Revoke(context.Context, *RevokeRequest) (*Volunteer, error)
 	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
 	TradeBans(context.Context, *Bans) (*Bans, error)
+	// ReadCredit says what the caller has given to the run, as of some seconds ago.
+	ReadCredit(context.Context, *CreditRequest) (*Credit, error)
 	// Copy keeps a witness up with the ledger's records.
 	Copy(context.Context, *CopyRequest) (*CopyReply, error)
 	// GiveBack takes what a witness has kept, while the ledger is old.
@@ -277,6 +307,9 @@ func (UnimplementedCoordinatorServer) ReadWeights(*WeightsRequest, grpc.ServerSt
 func (UnimplementedCoordinatorServer) Deal(context.Context, *DealRequest) (*Dealt, error) {
 	return nil, status.Error(codes.Unimplemented, "method Deal not implemented")
 }
+func (UnimplementedCoordinatorServer) Compare(context.Context, *Probe) (*Finding, error) {
+	return nil, status.Error(codes.Unimplemented, "method Compare not implemented")
+}
 func (UnimplementedCoordinatorServer) Attend(grpc.BidiStreamingServer[Report, Order]) error {
 	return status.Error(codes.Unimplemented, "method Attend not implemented")
 }
@@ -291,6 +324,9 @@ func (UnimplementedCoordinatorServer) Revoke(context.Context, *RevokeRequest) (*
 }
 func (UnimplementedCoordinatorServer) TradeBans(context.Context, *Bans) (*Bans, error) {
 	return nil, status.Error(codes.Unimplemented, "method TradeBans not implemented")
+}
+func (UnimplementedCoordinatorServer) ReadCredit(context.Context, *CreditRequest) (*Credit, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCredit not implemented")
 }
 func (UnimplementedCoordinatorServer) Copy(context.Context, *CopyRequest) (*CopyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Copy not implemented")
@@ -420,6 +456,24 @@ func _Coordinator_Deal_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_Compare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Probe)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).Compare(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_Compare_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).Compare(ctx, req.(*Probe))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(CoordinatorServer).Attend(&grpc.GenericServerStream[Report, Order]{ServerStream: stream})
 }
@@ -499,6 +553,24 @@ func _Coordinator_TradeBans_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ReadCredit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReadCredit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReadCredit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReadCredit(ctx, req.(*CreditRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_Copy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CopyRequest)
 	if err := dec(in); err != nil {
@@ -563,6 +635,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Coordinator_Deal_Handler,
 		},
 		{
+			MethodName: "Compare",
+			Handler:    _Coordinator_Compare_Handler,
+		},
+		{
 			MethodName: "Outcome",
 			Handler:    _Coordinator_Outcome_Handler,
 		},
@@ -577,6 +653,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TradeBans",
 			Handler:    _Coordinator_TradeBans_Handler,
+		},
+		{
+			MethodName: "ReadCredit",
+			Handler:    _Coordinator_ReadCredit_Handler,
 		},
 		{
 			MethodName: "Copy",

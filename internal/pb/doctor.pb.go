@@ -148,6 +148,85 @@ func (x *NeedsReply) GetPeerRate() float64 {
 	return 0
 }
 
+// A Bar is what a newcomer needs to be given work, beside the run's present volunteers.
+type Bar struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least memory that a stage takes.
+	StageBytes uint64 `protobuf:"varint,1,opt,name=stage_bytes,json=stageBytes,proto3" json:"stage_bytes,omitempty"`
+	IsPipeline bool   `protobuf:"varint,2,opt,name=is_pipeline,json=isPipeline,proto3" json:"is_pipeline,omitempty"`
+	// The bytes a second, each way, below which it would rest. Zero if nobody would.
+	LeastRate     float64 `protobuf:"fixed64,3,opt,name=least_rate,json=leastRate,proto3" json:"least_rate,omitempty"`
+	Peers         uint32  `protobuf:"varint,4,opt,name=peers,proto3" json:"peers,omitempty"`
+	Resting       uint32  `protobuf:"varint,5,opt,name=resting,proto3" json:"resting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bar) Reset() {
+	*x = Bar{}
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bar) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bar) ProtoMessage() {}
+
+func (x *Bar) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bar.ProtoReflect.Descriptor instead.
+func (*Bar) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bar) GetStageBytes() uint64 {
+	if x != nil {
+		return x.StageBytes
+	}
+	return 0
+}
+
+func (x *Bar) GetIsPipeline() bool {
+	if x != nil {
+		return x.IsPipeline
+	}
+	return false
+}
+
+func (x *Bar) GetLeastRate() float64 {
+	if x != nil {
+		return x.LeastRate
+	}
+	return 0
+}
+
+func (x *Bar) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
+func (x *Bar) GetResting() uint32 {
+	if x != nil {
+		return x.Resting
+	}
+	return 0
+}
+
 type Filler struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bytes         []byte                 `protobuf:"bytes,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -157,7 +236,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +248,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +261,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Filler) GetBytes() []byte {
@@ -202,7 +281,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +293,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +306,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UploadReply) GetRate() float64 {
@@ -247,7 +326,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +338,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +351,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DownloadRequest) GetMostRate() float64 {
@@ -302,7 +381,7 @@ type MachineReport struct {
 
 func (x *MachineReport) Reset() {
 	*x = MachineReport{}
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +393,7 @@ func (x *MachineReport) String() string {
 func (*MachineReport) ProtoMessage() {}
 
 func (x *MachineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +406,7 @@ func (x *MachineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineReport.ProtoReflect.Descriptor instead.
 func (*MachineReport) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MachineReport) GetGpus() string {
@@ -380,7 +459,7 @@ type MachineReply struct {
 
 func (x *MachineReply) Reset() {
 	*x = MachineReply{}
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +471,7 @@ func (x *MachineReply) String() string {
 func (*MachineReply) ProtoMessage() {}
 
 func (x *MachineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +484,7 @@ func (x *MachineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineReply.ProtoReflect.Descriptor instead.
 func (*MachineReply) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{7}
 }
 
 type NeedsReply_Peer struct {
@@ -418,7 +497,7 @@ type NeedsReply_Peer struct {
 
 func (x *NeedsReply_Peer) Reset() {
 	*x = NeedsReply_Peer{}
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +509,7 @@ func (x *NeedsReply_Peer) String() string {
 func (*NeedsReply_Peer) ProtoMessage() {}
 
 func (x *NeedsReply_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_doctor_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +557,16 @@ const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"\tpeer_rate\x18\xbf\x04 \x01(\x01R\bpeerRate\x1a0\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x1e\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x96\x01\n" +
+	"\x03Bar\x12\x1f\n" +
+	"\vstage_bytes\x18\x01 \x01(\x04R\n" +
+	"stageBytes\x12\x1f\n" +
+	"\vis_pipeline\x18\x02 \x01(\bR\n" +
+	"isPipeline\x12\x1d\n" +
+	"\n" +
+	"least_rate\x18\x03 \x01(\x01R\tleastRate\x12\x14\n" +
+	"\x05peers\x18\x04 \x01(\rR\x05peers\x12\x18\n" +
+	"\aresting\x18\x05 \x01(\rR\aresting\"\x1e\n" +
 	"\x06Filler\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\"!\n" +
 	"\vUploadReply\x12\x12\n" +
@@ -492,9 +580,10 @@ const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"\verror_age_s\x18\x04 \x01(\rR\terrorAgeS\x12\x1a\n" +
 	"\bfailures\x18\x05 \x01(\rR\bfailures\x12#\n" +
 	"\rhas_recovered\x18\x06 \x01(\bR\fhasRecovered\"\x0e\n" +
-	"\fMachineReply2\x99\x02\n" +
+	"\fMachineReply2\xd5\x02\n" +
 	"\vDiagnostics\x12?\n" +
-	"\x05Needs\x12\x1b.swarmweave.v1.NeedsRequest\x1a\x19.swarmweave.v1.NeedsReply\x12=\n" +
+	"\x05Needs\x12\x1b.swarmweave.v1.NeedsRequest\x1a\x19.swarmweave.v1.NeedsReply\x12:\n" +
+	"\aReadBar\x12\x1b.swarmweave.v1.NeedsRequest\x1a\x12.swarmweave.v1.Bar\x12=\n" +
 	"\x06Upload\x12\x15.swarmweave.v1.Filler\x1a\x1a.swarmweave.v1.UploadReply(\x01\x12C\n" +
 	"\bDownload\x12\x1e.swarmweave.v1.DownloadRequest\x1a\x15.swarmweave.v1.Filler0\x01\x12E\n" +
 	"\bDescribe\x12\x1c.swarmweave.v1.MachineReport\x1a\x1b.swarmweave.v1.MachineReplyB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -511,29 +600,32 @@ func file_swarmweave_v1_doctor_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_doctor_proto_rawDescData
 }
 
-var file_swarmweave_v1_doctor_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_swarmweave_v1_doctor_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_swarmweave_v1_doctor_proto_goTypes = []any{
 	(*NeedsRequest)(nil),    // 0: swarmweave.v1.NeedsRequest
 	(*NeedsReply)(nil),      // 1: swarmweave.v1.NeedsReply
-	(*Filler)(nil),          // 2: swarmweave.v1.Filler
-	(*UploadReply)(nil),     // 3: swarmweave.v1.UploadReply
-	(*DownloadRequest)(nil), // 4: swarmweave.v1.DownloadRequest
-	(*MachineReport)(nil),   // 5: swarmweave.v1.MachineReport
-	(*MachineReply)(nil),    // 6: swarmweave.v1.MachineReply
-	(*NeedsReply_Peer)(nil), // 7: swarmweave.v1.NeedsReply.Peer
+	(*Bar)(nil),             // 2: swarmweave.v1.Bar
+	(*Filler)(nil),          // 3: swarmweave.v1.Filler
+	(*UploadReply)(nil),     // 4: swarmweave.v1.UploadReply
+	(*DownloadRequest)(nil), // 5: swarmweave.v1.DownloadRequest
+	(*MachineReport)(nil),   // 6: swarmweave.v1.MachineReport
+	(*MachineReply)(nil),    // 7: swarmweave.v1.MachineReply
+	(*NeedsReply_Peer)(nil), // 8: swarmweave.v1.NeedsReply.Peer
 }
 var file_swarmweave_v1_doctor_proto_depIdxs = []int32{
-	7, // 0: swarmweave.v1.NeedsReply.peers:type_name -> swarmweave.v1.NeedsReply.Peer
+	8, // 0: swarmweave.v1.NeedsReply.peers:type_name -> swarmweave.v1.NeedsReply.Peer
 	0, // 1: swarmweave.v1.Diagnostics.Needs:input_type -> swarmweave.v1.NeedsRequest
-	2, // 2: swarmweave.v1.Diagnostics.Upload:input_type -> swarmweave.v1.Filler
-	4, // 3: swarmweave.v1.Diagnostics.Download:input_type -> swarmweave.v1.DownloadRequest
-	5, // 4: swarmweave.v1.Diagnostics.Describe:input_type -> swarmweave.v1.MachineReport
-	1, // 5: swarmweave.v1.Diagnostics.Needs:output_type -> swarmweave.v1.NeedsReply
-	3, // 6: swarmweave.v1.Diagnostics.Upload:output_type -> swarmweave.v1.UploadReply
-	2, // 7: swarmweave.v1.Diagnostics.Download:output_type -> swarmweave.v1.Filler
-	6, // 8: swarmweave.v1.Diagnostics.Describe:output_type -> swarmweave.v1.MachineReply
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
+	0, // 2: swarmweave.v1.Diagnostics.ReadBar:input_type -> swarmweave.v1.NeedsRequest
+	3, // 3: swarmweave.v1.Diagnostics.Upload:input_type -> swarmweave.v1.Filler
+	5, // 4: swarmweave.v1.Diagnostics.Download:input_type -> swarmweave.v1.DownloadRequest
+	6, // 5: swarmweave.v1.Diagnostics.Describe:input_type -> swarmweave.v1.MachineReport
+	1, // 6: swarmweave.v1.Diagnostics.Needs:output_type -> swarmweave.v1.NeedsReply
+	2, // 7: swarmweave.v1.Diagnostics.ReadBar:output_type -> swarmweave.v1.Bar
+	4, // 8: swarmweave.v1.Diagnostics.Upload:output_type -> swarmweave.v1.UploadReply
+	3, // 9: swarmweave.v1.Diagnostics.Download:output_type -> swarmweave.v1.Filler
+	7, // 10: swarmweave.v1.Diagnostics.Describe:output_type -> swarmweave.v1.MachineReply
+	6, // [6:11] is the sub-list for method output_type
+	1, // [1:6] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -550,7 +642,7 @@ func file_swarmweave_v1_doctor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_doctor_proto_rawDesc), len(file_swarmweave_v1_doctor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Diagnostics_Needs_FullMethodName    = "/swarmweave.v1.Diagnostics/Needs"
+	Diagnostics_ReadBar_FullMethodName  = "/swarmweave.v1.Diagnostics/ReadBar"
 	Diagnostics_Upload_FullMethodName   = "/swarmweave.v1.Diagnostics/Upload"
 	Diagnostics_Download_FullMethodName = "/swarmweave.v1.Diagnostics/Download"
 	Diagnostics_Describe_FullMethodName = "/swarmweave.v1.Diagnostics/Describe"
@@ -34,6 +35,8 @@ const (
 // Diagnostics serves enrolled peers only. It times one link at a time, and few in a minute.
 type DiagnosticsClient interface {
 	Needs(ctx context.Context, in *NeedsRequest, opts ...grpc.CallOption) (*NeedsReply, error)
+	// ReadBar is answered by the coordinator that conducts.
+	ReadBar(ctx context.Context, in *NeedsRequest, opts ...grpc.CallOption) (*Bar, error)
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Filler, UploadReply], error)
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Filler], error)
 	// Describe is for the organiser, who would otherwise not know of a volunteer that fails before it has a place.
@@ -52,6 +55,16 @@ func (c *diagnosticsClient) Needs(ctx context.Context, in *NeedsRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NeedsReply)
 	err := c.cc.Invoke(ctx, Diagnostics_Needs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *diagnosticsClient) ReadBar(ctx context.Context, in *NeedsRequest, opts ...grpc.CallOption) (*Bar, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Bar)
+	err := c.cc.Invoke(ctx, Diagnostics_ReadBar_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +120,8 @@ func (c *diagnosticsClient) Describe(ctx context.Context, in *MachineReport, opt
 // Diagnostics serves enrolled peers only. It times one link at a time, and few in a minute.
 type DiagnosticsServer interface {
 	Needs(context.Context, *NeedsRequest) (*NeedsReply, error)
+	// ReadBar is answered by the coordinator that conducts.
+	ReadBar(context.Context, *NeedsRequest) (*Bar, error)
 	Upload(grpc.ClientStreamingServer[Filler, UploadReply]) error
 	Download(*DownloadRequest, grpc.ServerStreamingServer[Filler]) error
 	// Describe is for the organiser, who would otherwise not know of a volunteer that fails before it has a place.
@@ -123,6 +138,9 @@ type UnimplementedDiagnosticsServer struct{}
 
 func (UnimplementedDiagnosticsServer) Needs(context.Context, *NeedsRequest) (*NeedsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Needs not implemented")
+}
+func (UnimplementedDiagnosticsServer) ReadBar(context.Context, *NeedsRequest) (*Bar, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadBar not implemented")
 }
 func (UnimplementedDiagnosticsServer) Upload(grpc.ClientStreamingServer[Filler, UploadReply]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
@@ -168,6 +186,24 @@ func _Diagnostics_Needs_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DiagnosticsServer).Needs(ctx, req.(*NeedsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Diagnostics_ReadBar_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NeedsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DiagnosticsServer).ReadBar(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Diagnostics_ReadBar_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DiagnosticsServer).ReadBar(ctx, req.(*NeedsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -218,6 +254,10 @@ var Diagnostics_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Needs",
 			Handler:    _Diagnostics_Needs_Handler,
+		},
+		{
+			MethodName: "ReadBar",
+			Handler:    _Diagnostics_ReadBar_Handler,
 		},
 		{
 			MethodName: "Describe",

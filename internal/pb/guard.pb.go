@@ -1067,10 +1067,12 @@ func (x *Guard_Usual) GetStep() uint64 {
 
 // A Complaint is one neighbour's word that a peer has sent it wild values. It waits for another's.
 type Guard_Complaint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Witness       uint64                 `protobuf:"fixed64,2,opt,name=witness,proto3" json:"witness,omitempty"`
-	Step          uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sender  uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Witness uint64                 `protobuf:"fixed64,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	Step    uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	// The witness's, if it has one.
+	Person        uint64 `protobuf:"fixed64,4,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1124,13 @@ func (x *Guard_Complaint) GetWitness() uint64 {
 func (x *Guard_Complaint) GetStep() uint64 {
 	if x != nil {
 		return x.Step
+	}
+	return 0
+}
+
+func (x *Guard_Complaint) GetPerson() uint64 {
+	if x != nil {
+		return x.Person
 	}
 	return 0
 }
@@ -1274,7 +1283,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xbf\x0f\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xd7\x0f\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -1331,11 +1340,12 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\n" +
 	"complaints\x18\xf6\x04 \x03(\v2\x1e.swarmweave.v1.Guard.ComplaintR\n" +
 	"complaints\x12\x13\n" +
-	"\x04step\x18\xf7\x04 \x01(\x04R\x04step\x1aQ\n" +
+	"\x04step\x18\xf7\x04 \x01(\x04R\x04step\x1ai\n" +
 	"\tComplaint\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\x06R\awitness\x12\x12\n" +
-	"\x04step\x18\x03 \x01(\x04R\x04step\x1a\x8b\x02\n" +
+	"\x04step\x18\x03 \x01(\x04R\x04step\x12\x16\n" +
+	"\x06person\x18\x04 \x01(\x06R\x06person\x1a\x8b\x02\n" +
 	"\x05Trend\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1e\n" +
 	"\vis_of_norms\x18\x02 \x01(\bR\tisOfNorms\x12\x12\n" +

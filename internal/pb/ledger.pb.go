@@ -494,7 +494,7 @@ type Volunteer struct {
 	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	PublicKey []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// Names the invite with which it enrolled.
+	// Names the invite with which it enrolled. In a camp, only a personal one is named.
 	Ticket uint64 `protobuf:"fixed64,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Tells that invite from its person's others. It is 0 if an older release enrolled it.
 	Serial uint64 `protobuf:"fixed64,5,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1453,6 +1453,8 @@ type Receipt struct {
 	Deposited bool `protobuf:"varint,140,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// A seat has had a saved state, in this step or an earlier one. So a new leader knows that there is something to archive.
 	Stateful bool `protobuf:"varint,148,opt,name=stateful,proto3" json:"stateful,omitempty"`
+	// A hand-in of this step or an earlier one has named its trainer's state, which may be on no disk yet.
+	StateNamed bool `protobuf:"varint,800,opt,name=state_named,json=stateNamed,proto3" json:"state_named,omitempty"`
 	// Why the round aborted. Empty if it committed.
 	Aborted string `protobuf:"bytes,13,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// In a pipeline: the kind of that, as a step.Cause.
@@ -1685,6 +1687,13 @@ func (x *Receipt) GetDeposited() bool {
 func (x *Receipt) GetStateful() bool {
 	if x != nil {
 		return x.Stateful
+	}
+	return false
+}
+
+func (x *Receipt) GetStateNamed() bool {
+	if x != nil {
+		return x.StateNamed
 	}
 	return false
 }
@@ -2776,6 +2785,8 @@ type Receipt_Member struct {
 	Loss *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
 	// In a pipeline: those that are folded into the hand-in, in their order. Earlier releases name none.
 	Contributions []*Contribution `protobuf:"bytes,9,rep,name=contributions,proto3" json:"contributions,omitempty"`
+	// Whose machine it is, if that person has other voters in the stage: they share a voice.
+	Person        uint64 `protobuf:"fixed64,10,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2901,6 +2912,13 @@ func (x *Receipt_Member) GetContributions() []*Contribution {
 	return nil
 }
 
+func (x *Receipt_Member) GetPerson() uint64 {
+	if x != nil {
+		return x.Person
+	}
+	return 0
+}
+
 type Receipt_Totals struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members uint32                 `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
@@ -2966,7 +2984,9 @@ type Receipt_Voter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The last step for which it handed in a weight, or 0.
-	Step          uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// As a member's.
+	Person        uint64 `protobuf:"fixed64,3,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3011,6 +3031,13 @@ func (x *Receipt_Voter) GetId() uint64 {
 func (x *Receipt_Voter) GetStep() uint64 {
 	if x != nil {
 		return x.Step
+	}
+	return 0
+}
+
+func (x *Receipt_Voter) GetPerson() uint64 {
+	if x != nil {
+		return x.Person
 	}
 	return 0
 }
@@ -3319,7 +3346,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\xc6\x13\n" +
+	"\f_weight_left\"\x98\x14\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3344,7 +3371,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fmicrobatches\x18\xcf\x04 \x01(\rR\fmicrobatches\x120\n" +
 	"\x13microbatches_before\x18\xd0\x04 \x01(\x04R\x12microbatchesBefore\x12\x1d\n" +
 	"\tdeposited\x18\x8c\x01 \x01(\bR\tdeposited\x12\x1b\n" +
-	"\bstateful\x18\x94\x01 \x01(\bR\bstateful\x12\x18\n" +
+	"\bstateful\x18\x94\x01 \x01(\bR\bstateful\x12 \n" +
+	"\vstate_named\x18\xa0\x06 \x01(\bR\n" +
+	"stateNamed\x12\x18\n" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x12\x14\n" +
 	"\x05cause\x18\x12 \x01(\tR\x05cause\x12(\n" +
 	"\x03key\x18\x13 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12/\n" +
@@ -3374,7 +3403,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"resultNorm\x12.\n" +
 	"\x06course\x18\xd2\x05 \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
-	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xb0\x03\n" +
+	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xc8\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3388,7 +3417,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12,\n" +
 	"\x06coding\x18\b \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x01R\x04loss\x88\x01\x01\x12A\n" +
-	"\rcontributions\x18\t \x03(\v2\x1b.swarmweave.v1.ContributionR\rcontributionsB\f\n" +
+	"\rcontributions\x18\t \x03(\v2\x1b.swarmweave.v1.ContributionR\rcontributions\x12\x16\n" +
+	"\x06person\x18\n" +
+	" \x01(\x06R\x06personB\f\n" +
 	"\n" +
 	"_agreementB\a\n" +
 	"\x05_loss\x1a\\\n" +
@@ -3396,10 +3427,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
-	"\x05_loss\x1a+\n" +
+	"\x05_loss\x1aC\n" +
 	"\x05Voter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04stepB\x11\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
+	"\x06person\x18\x03 \x01(\x06R\x06personB\x11\n" +
 	"\x0f_inherited_stepJ\x06\b\x9c\x04\x10\x9d\x04J\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"p\n" +
 	"\aConduct\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +

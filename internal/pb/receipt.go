@@ -74,6 +74,22 @@ func (r *Receipt) DropOf(id uint64) *Drop {
 	return nil
 }
 
+// Persons has, by key, the person of each member and voter that shares its voice.
+func (r *Receipt) Persons() map[uint64]uint64 {
+	persons := map[uint64]uint64{}
+	for _, member := range r.GetMembers() {
+		if member.Person != 0 {
+			persons[member.Id] = member.Person
+		}
+	}
+	for _, voter := range r.GetVoters() {
+		if voter.Person != 0 {
+			persons[voter.Id] = voter.Person
+		}
+	}
+	return persons
+}
+
 // Names reports whether a peer was a member, or was dropped.
 func (r *Receipt) Names(id uint64) bool {
 	return r.DropOf(id) != nil || slices.ContainsFunc(r.GetMembers(), func(m *Receipt_Member) bool { return m.Id == id })

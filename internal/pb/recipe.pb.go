@@ -971,7 +971,9 @@ type Recipe_Vote struct {
 	Digest   []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	RunsCode bool                   `protobuf:"varint,4,opt,name=runs_code,json=runsCode,proto3" json:"runs_code,omitempty"`
 	// When it first spoke.
-	UnixS         uint64 `protobuf:"varint,5,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
+	UnixS uint64 `protobuf:"varint,5,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
+	// Whose key it is, if anybody's.
+	Person        uint64 `protobuf:"fixed64,6,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,11 +1043,18 @@ func (x *Recipe_Vote) GetUnixS() uint64 {
 	return 0
 }
 
+func (x *Recipe_Vote) GetPerson() uint64 {
+	if x != nil {
+		return x.Person
+	}
+	return 0
+}
+
 var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x80\x06\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x99\x06\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
 	"\freplacements\x18\x02 \x01(\x04R\freplacements\x12\x19\n" +
@@ -1066,13 +1075,14 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x0epacked_tensors\x18\xe6\x01 \x01(\fR\rpackedTensors\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1ax\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\x90\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\truns_code\x18\x04 \x01(\bR\brunsCode\x12\x15\n" +
-	"\x06unix_s\x18\x05 \x01(\x04R\x05unixSB\b\n" +
+	"\x06unix_s\x18\x05 \x01(\x04R\x05unixS\x12\x16\n" +
+	"\x06person\x18\x06 \x01(\x06R\x06personB\b\n" +
 	"\x06_since\"=\n" +
 	"\n" +
 	"TensorList\x12/\n" +

@@ -328,9 +328,11 @@ func (x *Passage) GetWorkings() []*Camp {
 
 // A Camp is the replicas whose sketches agree.
 type Camp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sketch        *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	Voters        []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sketch *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Voters []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Of a working: it is the state after the step before, though the step is computed ahead.
+	Newer         bool `protobuf:"varint,4,opt,name=newer,proto3" json:"newer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *Camp) GetVoters() []*Volunteer {
 	return nil
 }
 
+func (x *Camp) GetNewer() bool {
+	if x != nil {
+		return x.Newer
+	}
+	return false
+}
+
 var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
@@ -408,10 +417,11 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05ahead\x18\x03 \x01(\bR\x05ahead\x12/\n" +
-	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"m\n" +
+	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x01\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
-	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x14\n" +
+	"\x05newer\x18\x04 \x01(\bR\x05newerJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_record_proto_rawDescOnce sync.Once

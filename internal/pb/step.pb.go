@@ -340,7 +340,8 @@ type Assignment struct {
 	Before  []*Assignment_Link `protobuf:"bytes,8,rep,name=before,proto3" json:"before,omitempty"`
 	After   []*Assignment_Link `protobuf:"bytes,9,rep,name=after,proto3" json:"after,omitempty"`
 	Shed    []uint32           `protobuf:"varint,10,rep,packed,name=shed,proto3" json:"shed,omitempty"`
-	Skip    []uint32           `protobuf:"varint,11,rep,packed,name=skip,proto3" json:"skip,omitempty"`
+	// It sheds no cell that has had a pass.
+	KeepsBegun bool `protobuf:"varint,11,opt,name=keeps_begun,json=keepsBegun,proto3" json:"keeps_begun,omitempty"`
 	// Every cell of every stage is counted. Peers without a seat are told too.
 	Complete bool `protobuf:"varint,12,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The showing whose sketch would outlive this leader. A trainer that has shown one is given no task before that.
@@ -456,11 +457,11 @@ func (x *Assignment) GetShed() []uint32 {
 	return nil
 }
 
-func (x *Assignment) GetSkip() []uint32 {
+func (x *Assignment) GetKeepsBegun() bool {
 	if x != nil {
-		return x.Skip
+		return x.KeepsBegun
 	}
-	return nil
+	return false
 }
 
 func (x *Assignment) GetComplete() bool {
@@ -605,7 +606,9 @@ type WorkReport struct {
 	// The X25519 public key of this life, for sealing what crosses a relay.
 	SealKey []byte `protobuf:"bytes,8,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
 	// It has been told to leave, and stays only to finish what it has begun.
-	Leaving       bool `protobuf:"varint,9,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,9,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// By how much its trainer's task has outlasted all that it has lately needed.
+	OverdueS      float32 `protobuf:"fixed32,10,opt,name=overdue_s,json=overdueS,proto3" json:"overdue_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +706,13 @@ func (x *WorkReport) GetLeaving() bool {
 	return false
 }
 
+func (x *WorkReport) GetOverdueS() float32 {
+	if x != nil {
+		return x.OverdueS
+	}
+	return 0
+}
+
 // An Ask is a trainer's request for a step's microbatches, or for their end.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +726,9 @@ type Ask struct {
 	// Of that state. It may never contribute.
 	Sketch *Sketch `protobuf:"bytes,5,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Tells this showing of a sketch from the peer's others, in any life.
-	Showing       uint64 `protobuf:"fixed64,6,opt,name=showing,proto3" json:"showing,omitempty"`
+	Showing uint64 `protobuf:"fixed64,6,opt,name=showing,proto3" json:"showing,omitempty"`
+	// It must give its sum up if a neighbour needs a pass again.
+	CannotRepeat  bool `protobuf:"varint,8,opt,name=cannot_repeat,json=cannotRepeat,proto3" json:"cannot_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +810,13 @@ func (x *Ask) GetShowing() uint64 {
 		return x.Showing
 	}
 	return 0
+}
+
+func (x *Ask) GetCannotRepeat() bool {
+	if x != nil {
+		return x.CannotRepeat
+	}
+	return false
 }
 
 // A Contribution is the sum of some cells' gradients, from one seat of the peer that the message around it names.
@@ -2038,7 +2057,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\bpipeline\x18\x05 \x01(\v2\x17.swarmweave.v1.PipelineR\bpipeline\x12\x16\n" +
 	"\x06window\x18\x06 \x01(\rR\x06window\x12\x12\n" +
 	"\x04rate\x18\a \x01(\x02R\x04rate\x12\x14\n" +
-	"\x05idled\x18\b \x01(\bR\x05idled\"\x8f\x05\n" +
+	"\x05idled\x18\b \x01(\bR\x05idled\"\x9c\x05\n" +
 	"\n" +
 	"Assignment\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12.\n" +
@@ -2051,8 +2070,9 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x06before\x18\b \x03(\v2\x1e.swarmweave.v1.Assignment.LinkR\x06before\x124\n" +
 	"\x05after\x18\t \x03(\v2\x1e.swarmweave.v1.Assignment.LinkR\x05after\x12\x12\n" +
 	"\x04shed\x18\n" +
-	" \x03(\rR\x04shed\x12\x12\n" +
-	"\x04skip\x18\v \x03(\rR\x04skip\x12\x1a\n" +
+	" \x03(\rR\x04shed\x12\x1f\n" +
+	"\vkeeps_begun\x18\v \x01(\bR\n" +
+	"keepsBegun\x12\x1a\n" +
 	"\bcomplete\x18\f \x01(\bR\bcomplete\x12\x18\n" +
 	"\acleared\x18\r \x01(\x06R\acleared\x12\x1a\n" +
 	"\bsketched\x18\x0e \x01(\bR\bsketched\x12!\n" +
@@ -2070,7 +2090,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\vhop_address\x18\x03 \x01(\tR\n" +
 	"hopAddress\x12!\n" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x12\x19\n" +
-	"\bseal_key\x18\x05 \x01(\fR\asealKey\"\x8e\x02\n" +
+	"\bseal_key\x18\x05 \x01(\fR\asealKey\"\xab\x02\n" +
 	"\n" +
 	"WorkReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
@@ -2081,7 +2101,9 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x04rate\x18\x06 \x01(\x02R\x04rate\x12\x12\n" +
 	"\x04link\x18\a \x01(\x02R\x04link\x12\x19\n" +
 	"\bseal_key\x18\b \x01(\fR\asealKey\x12\x18\n" +
-	"\aleaving\x18\t \x01(\bR\aleaving\"\xc8\x01\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\x12\x1b\n" +
+	"\toverdue_s\x18\n" +
+	" \x01(\x02R\boverdueS\"\xed\x01\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\x04base\x18\x02 \x01(\x04H\x00R\x04base\x88\x01\x01\x12\x14\n" +
@@ -2089,7 +2111,8 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x06serves\x18\x04 \x01(\bR\x06serves\x12\x14\n" +
 	"\x05waits\x18\a \x01(\bR\x05waits\x12-\n" +
 	"\x06sketch\x18\x05 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
-	"\ashowing\x18\x06 \x01(\x06R\ashowingB\a\n" +
+	"\ashowing\x18\x06 \x01(\x06R\ashowing\x12#\n" +
+	"\rcannot_repeat\x18\b \x01(\bR\fcannotRepeatB\a\n" +
 	"\x05_base\"|\n" +
 	"\fContribution\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +

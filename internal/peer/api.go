@@ -61,7 +61,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 		return
 	}
 	if err == nil && (request.Op == trainer.OpTrial || request.Op == trainer.OpPipeline) {
-		c.conclude(c.work(hangUp))
+		c.conclude(c.work(hangUp, from.File()))
 		return
 	}
 	c.watchCaller = func() {
@@ -103,6 +103,8 @@ func checkRequest(r trainer.Request) error {
 	}
 	switch r.Op {
 	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial, trainer.OpRecipe:
+	case trainer.OpCompare:
+		return r.Probe.Check()
 	case trainer.OpDeal:
 		if r.Count == 0 {
 			return errors.New("a deal needs a count")

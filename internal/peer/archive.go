@@ -66,7 +66,8 @@ func (p *Peer) newArchivist() *archivist {
 	a := &archivist{Peer: p, store: archivestore.Store{Dir: dir}}
 	a.isProduction = a.store.IsProduction()
 	records, err := a.store.Checkpoints().All()
-	if a.lacksRecords = err != nil; err != nil {
+	a.lacksRecords = err != nil
+	if err != nil {
 		a.log.Error("cannot read a checkpoint's record, so its files are left alone; check the archive's disk", "error", err)
 	}
 	if err := a.store.LabelCompanions(); err != nil { // on a full disk, it must still serve what it has

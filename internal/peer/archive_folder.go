@@ -167,7 +167,8 @@ func (a *archivist) setLostAside(k kind, file *checkpointstore.File, why error) 
 func (a *archivist) recall(ctx context.Context, from archivestore.Store, k kind) {
 	files, last := a.storeOf(from, k).Files(), map[uint32]*pb.Receipt{}
 	for _, file := range files {
-		if file.Close(); last[file.Snapshot.Stage] == nil {
+		file.Close()
+		if last[file.Snapshot.Stage] == nil {
 			last[file.Snapshot.Stage] = a.lastReceipt(ctx, file.Snapshot.Stage)
 		}
 	}

@@ -33,7 +33,8 @@ func (p *Peer) keepBans(ctx context.Context) {
 		}
 		trading, cancel := context.WithTimeout(ctx, control.RedialAfter)
 		all, err := client.TradeBans(metadata.AppendToOutgoingContext(trading, control.PersonHeader, p.config.Invite.Person), kept)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			continue
 		}
 		kept, known, tradedAt = all, news, time.Now()

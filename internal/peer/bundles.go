@@ -42,7 +42,8 @@ func (b Bundles) Fetch(fetching context.Context, digest string) (signed []byte, 
 		for whole := false; !whole && len(signed) <= bundle.MostBytes; request.Index++ {
 			ctx, cancel := context.WithTimeout(fetching, piecePatience)
 			piece, err := client.Read(ctx, request)
-			if cancel(); err != nil {
+			cancel()
+			if err != nil {
 				return err
 			}
 			link.AwaitDownlink(fetching, len(piece.Data))

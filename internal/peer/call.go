@@ -62,6 +62,8 @@ func (c *call) run() (trainer.Reply, error) {
 		return c.checkRecipe()
 	case trainer.OpDeal:
 		return c.deal()
+	case trainer.OpCompare:
+		return c.compare()
 	}
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err

@@ -19,7 +19,8 @@ func (p *Peer) answerRings(ctx context.Context) {
 		case ring := <-p.lines.Rings:
 			p.running.Go(func() {
 				conn, err := p.phone.Answer(ctx, ring.Board, ring.Ring)
-				if answering.Release(1); err == nil {
+				answering.Release(1)
+				if err == nil {
 					p.mesh.Accept(conn, !ring.ToMeet)
 				}
 			})

@@ -78,7 +78,8 @@ func (p *Peer) examine(ctx context.Context, file *checkpointstore.File, stale bo
 			file = again
 		}
 		contents := file.Inspect()
-		if stale = true; contents.Err == nil {
+		stale = true
+		if contents.Err == nil {
 			take(file, contents)
 		}
 		return contents.Err

@@ -229,7 +229,7 @@ func TestARestartedKeeperKeepsTheResultThatAMemberIsOwed(t *testing.T) {
 		p.openDossier()
 		close(p.dossier.retraced)
 		receipt := &pb.Receipt{Step: 7, Members: []*pb.Receipt_Member{{Id: 2, Unconfirmed: isOwed}}}
-		testkit.Check(t, p.dossier.store.Append([][]byte{testkit.Must(proto.Marshal(receipt))}))
+		testkit.Check(t, p.dossier.store.Append([][]byte{testkit.Must(proto.Marshal(receipt))}, receipt.Step))
 		testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-7-1.swarmweave"), make([]byte, 4), 0o600))
 		_, files, err := resultstore.Open(dir)
 		testkit.Check(t, err)

@@ -97,6 +97,14 @@ func (d *dossier) change() {
 	ring(d.bell)
 }
 
+// lastStep is the newest of any stage.
+func (d *dossier) lastStep() (step uint64) {
+	for _, t := range d.steps {
+		step = max(step, t.Mark.GetStep())
+	}
+	return step
+}
+
 // show returns all the testimonies.
 func (d *dossier) show() []*pb.Testimony {
 	all := slices.Clone(d.steps)
@@ -152,11 +160,11 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		case <-again:
 		}
 		p.mu.Lock()
-		filed, receipts := d.filed, d.unfiled
+		filed, receipts, step := d.filed, d.unfiled, d.lastStep()
 		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Named: d.named, Deal: d.deal})
 		d.filed, d.filing, d.filingAt, d.unfiled = nil, filed, d.changedAt, nil
 		p.mu.Unlock()
-		unkept := d.store.Append(receipts) // first, so that the peer shows no step that it cannot give back
+		unkept := d.store.Append(receipts, step) // first, so that the peer shows no step that it cannot give back
 		if unkept != nil {
 			p.tell(func(time.Time) { d.unfiled = slices.Concat(receipts[max(0, len(receipts)-offerMarks):], d.unfiled) })
 		}

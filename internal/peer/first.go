@@ -26,7 +26,8 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	}
 	c.askedAt = time.Now()
 	reply, err := askCoordinator(c, pb.CoordinatorClient.AgreeOnFirstWeights, request)
-	if c.expected = nil; err == nil && len(reply.PackedExpected) > 0 {
+	c.expected = nil
+	if err == nil && len(reply.PackedExpected) > 0 {
 		c.expected, err = recipe.UnpackTensors(reply.PackedExpected, recipe.Trusting)
 	}
 	if status.Code(err) == codes.FailedPrecondition {

@@ -21,6 +21,18 @@ func (h *Handle) Finish() {
 	}
 }
 
+// StateBytes goes by the last checkpoints of the peer's stage.
+func (h *Handle) StateBytes() (sizeBytes uint64) {
+	if p := h.peer.Load(); p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, named := range p.state.Shelf.Advice().GetCheckpoints() {
+			sizeBytes = max(sizeBytes, named.GetSource().GetSnapshot().GetSizeBytes())
+		}
+	}
+	return sizeBytes
+}
+
 // part takes the peer out of the rounds, and waits for as long as the run needs its files.
 func (p *Peer) part() error {
 	p.mu.Lock()

@@ -46,7 +46,8 @@ func (c *call) deliverState(path string, leg replica.Leg, reading member.Reading
 	defer quick.Hurry()()
 	if c.Checks {
 		var damaged []int
-		if c.sum, damaged = reading.Sum(); !c.passes(leg.Result, damaged) {
+		c.sum, damaged = reading.Sum()
+		if !c.passes(leg.Result, damaged) {
 			return "", nil
 		}
 		return path, nil

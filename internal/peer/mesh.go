@@ -104,7 +104,8 @@ func (p shell) Connect(now time.Time, besides []uint64) {
 func (p *Peer) tend(now time.Time) {
 	wishes := map[uint64]link.Wish{}
 	for id, askedAt := range p.fetching {
-		if wishes[id] = (link.Wish{Address: p.addresses[id]}); now.Sub(askedAt) > time.Second {
+		wishes[id] = (link.Wish{Address: p.addresses[id]})
+		if now.Sub(askedAt) > time.Second {
 			delete(p.fetching, id)
 		}
 	}

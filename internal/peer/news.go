@@ -36,13 +36,6 @@ func (p *Peer) knownCoordinators() []string {
 	return known
 }
 
-func savedCoordinators(dir string) []string {
-	if saved := addressesIn(filepath.Join(dir, coordinatorsFile)); len(saved) > 0 {
-		return saved
-	}
-	return addressesIn(filepath.Join(dir, formerCoordinatorsFile))
-}
-
 func addressesIn(path string) []string {
 	saved, _ := os.ReadFile(path) // the invite is enough to start with
 	return slices.DeleteFunc(strings.Fields(string(saved)), func(word string) bool {

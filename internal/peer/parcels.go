@@ -25,19 +25,36 @@ type coderKit struct {
 
 var coderKits = sync.Pool{New: func() any { return new(coderKit) }}
 
-// decodeTask returns what gives the trainer a task, with what its parcel stands for. Call that once.
+// decodeTask begins to decode a task's parcel, and returns what gives the trainer both. Call that once.
 func (w *workbench) decodeTask(event string, task trainer.Task, parcel []byte) (write func()) {
 	kit := coderKits.Get().(*coderKit)
-	var err error
-	if kit.plain, err = kit.Decode(kit.plain, parcel, activation.MostPlainBytes(task.MostBytes)); err != nil {
-		kit.plain = []byte(err.Error()) // the trainer gives this up, as it does any bytes that it cannot use
-	}
-	task.Bytes = len(kit.plain)
+	decoded := sync.OnceValue(func() []byte {
+		return w.rooms.fill(&task, len(parcel) > 0, func(room []byte) []byte {
+			if room == nil {
+				kit.plain = kit.decode(kit.plain, parcel, task)
+				return kit.plain
+			}
+			return kit.decode(room, parcel, task)
+		})
+	})
+	w.running.Go(func() { decoded() })
 	return func() {
 		defer coderKits.Put(kit)
+		rest := decoded()
+		task.Bytes = len(rest)
 		w.emit(trainer.Reply{Event: event, Task: &task})
-		_, _ = w.conn.Write(kit.plain) // listen notices a trainer that has gone
+		if len(rest) > 0 {
+			_, _ = w.conn.Write(rest) // listen notices a trainer that has gone
+		}
 	}
+}
+
+func (kit *coderKit) decode(room, parcel []byte, task trainer.Task) []byte {
+	plain, err := kit.Decode(room, parcel, activation.MostPlainBytes(task.MostBytes))
+	if err != nil {
+		return []byte(err.Error()) // the trainer gives this up, as it does any bytes that it cannot use
+	}
+	return plain
 }
 
 type answer struct {
@@ -63,7 +80,8 @@ func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err er
 	if len(head.Coded) > 0 {
 		mostBytes = activation.MostPlainBytes(usualBytes)
 	}
-	if err != nil || head.Bytes < 0 || head.Bytes > mostBytes {
+	w.rooms.borrow(head.Lent)
+	if err != nil || head.Bytes < 0 || head.Bytes > mostBytes || (head.Room != nil && (head.Bytes > 0 || head.Room.Bytes > mostBytes)) {
 		a.err = failure(trainer.CodeBadInput, "a task's answer is {\"bytes\": N} and then N bytes, at most %d in this run: see docs/local-api.md", mostBytes)
 		return func() answer { return a }, nil
 	}
@@ -74,7 +92,16 @@ func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err er
 	}
 	coded = sync.OnceValue(func() answer {
 		defer coderKits.Put(kit)
-		if a.Output, a.err = kit.Encode(kit.plain, head.Coded, rand.Uint64(), activation.MostBytes(usualBytes)); a.err != nil {
+		encode := func(plain []byte) (err error) {
+			a.Output, err = kit.Encode(plain, head.Coded, rand.Uint64(), activation.MostBytes(usualBytes))
+			return err
+		}
+		if head.Room == nil {
+			a.err = encode(kit.plain)
+		} else {
+			a.err = w.rooms.read(*head.Room, encode)
+		}
+		if a.err != nil {
 			a.err = failure(trainer.CodeBadInput, "a task's answer is refused, as %v: see docs/local-api.md", a.err)
 		}
 		return a

@@ -28,6 +28,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/parcelstore"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/transport/control"
@@ -88,6 +89,7 @@ type Peer struct {
 	credentials *identity.Credentials
 	port        int
 	results     *resultstore.Store
+	stash       *parcelstore.Store
 	mesh        *link.Mesh
 	lines       *control.Lines
 	phone       *switchboard.Phone
@@ -165,6 +167,8 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	p.member.HoldWithin(memory)
 	p.member.Delegate(delegation)
 	p.core.Station.HoldWithin(memory)
+	p.stash = parcelstore.New(results.Dir(), p.spareDiskBytes)
+	p.core.Station.StashIn(p.stash)
 	p.limitDisk()
 	if config.isArchive() {
 		p.archivist = p.newArchivist()
@@ -212,7 +216,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.noteReading(true) // before anybody can ask for a result
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() {
-		if p.restore(work, kept); p.archivist == nil { // which has files of its own to read
+		p.restore(work, kept)
+		if p.archivist == nil { // which has files of its own to read
 			p.noteReading(false)
 		}
 	})
@@ -225,9 +230,11 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.runCrew(work) })
 	p.running.Go(func() { p.tickStation(work) })
+	p.running.Go(func() { p.stash.Run(work, p.unstashed) })
 	p.running.Go(func() { p.report(work) })
 	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.keepBans(work) })
+	p.running.Go(func() { p.keepCredit(work) })
 	p.running.Go(func() { p.keepCopy(work) })
 	p.running.Go(func() { p.learnAddress(work) })
 	p.running.Go(func() { p.answerRings(work) })

@@ -71,7 +71,8 @@ func (r *addressSearch) check(ctx context.Context) time.Duration {
 		r.failures = 0
 		return recheckAddressAfter
 	}
-	if r.failures++; r.failures%askRouterEvery == 1 && r.askRouter(ctx) {
+	r.failures++
+	if r.failures%askRouterEvery == 1 && r.askRouter(ctx) {
 		return 0
 	}
 	if r.failures < triesBeforeBelieving {

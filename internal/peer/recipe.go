@@ -62,7 +62,8 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 		}); err != nil {
 			return nil, nil, err
 		}
-		if packed.Edition, packed.Since = edition.Number, c.Since; c.Code != "" {
+		packed.Edition, packed.Since = edition.Number, c.Since
+		if c.Code != "" {
 			packed.Code = edition.Code
 		}
 		if c.Code != hex.EncodeToString(packed.Code) {

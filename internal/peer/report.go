@@ -107,7 +107,8 @@ func (p shell) Meter(now time.Time, _ time.Duration, report *pb.Report) (*pb.Tra
 		} else if r.OfferedBytes <= chatterBytes && r.Waited < bandwidth.LongestQueue {
 			r.Reading = bandwidth.Reading{} // so few bytes say nothing of any rate
 		}
-		if r.Queue, r.AckBytes = 0, 0; r == (link.Reading{}) {
+		r.Queue, r.AckBytes = 0, 0
+		if r == (link.Reading{}) {
 			continue
 		}
 		n := &pb.Traffic_Neighbour{

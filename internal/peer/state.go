@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"path/filepath"
 	"sync"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -102,7 +105,12 @@ func position(at *trainer.State) *pb.Position {
 func (c *call) save() error {
 	c.mu.Lock()
 	computation := c.held.Saving(c.State.Step)
+	isLeaving := c.core != nil && !c.core.IsStaying()
+	isNeedless := c.Private && (!isLeaving || !c.held.WantsPrivate(computation, position(c.State)))
 	c.mu.Unlock()
+	if isNeedless {
+		return failure(trainer.CodeNotSaved, "the peer's next start has no need of this state")
+	}
 	input, sizeBytes, err := c.openState()
 	if err != nil {
 		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err)
@@ -124,12 +132,19 @@ func (c *call) save() error {
 	c.mu.Lock()
 	sketch := c.held.Marked(mark.Step, sketchOf(c.Sketch))
 	c.mu.Unlock()
-	file, contents, err := c.held.store.Save(input, sizeBytes, mark, sketch, c.checkCaller)
+	file, contents, err := c.write(input, sizeBytes, mark, sketch, isLeaving)
 	if err != nil {
 		if c.checkCaller() == nil {
 			c.held.conclude(c.held.Shelf.NoteFull)
 		}
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
+	}
+	if isLeaving {
+		c.log.Info("has kept the trainer's state for the next start", "step", mark.Step, "bytes", sizeBytes)
+	}
+	if c.Private { // On the shelf, the leader would take it for a leaver's last word, and have the whole run write a checkpoint.
+		_ = file.Close() // it is synced
+		return nil
 	}
 	wanted := true
 	if mark.Step == 0 {
@@ -143,6 +158,26 @@ func (c *call) save() error {
 		c.held.AddSaved(computation, c.held.Shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), file.Sketch)
 	})
 	return err
+}
+
+// write puts a state on the disk. A leaver's trainer may have only seconds to live, so its stream goes into memory first, if there is room.
+func (c *call) write(input io.Reader, sizeBytes int64, mark *pb.Mark, sketch *pb.Sketch, isLeaving bool) (*checkpointstore.File, checkpointstore.Contents, error) {
+	confirm := c.checkCaller
+	if isLeaving && c.IsStreamed() {
+		room, free := quick.Room(sizeBytes)
+		defer free()
+		if _, err := io.ReadFull(input, room); err != nil {
+			return nil, checkpointstore.Contents{}, err
+		}
+		if room != nil {
+			input, confirm = bytes.NewReader(room), func() error { return nil }
+		}
+		if room != nil && c.Private { // which only the next start needs, so the trainer may end now
+			c.emit(trainer.Reply{})
+			c.conn.Close()
+		}
+	}
+	return c.held.store.Save(input, sizeBytes, mark, sketch, confirm)
 }
 
 // checkUnsketched refuses a state without a sketch in a stage whose trainers send them, as nothing could refute it.

@@ -22,6 +22,9 @@ func TestATrainerIsAwayOnlyBetweenItsFirstCallAndItsLast(t *testing.T) {
 		{trainer.Request{Op: trainer.OpSave}, false, false},
 		{trainer.Request{Op: trainer.OpCatchUp}, false, true},
 	} {
+		if p.status().AwaitsTrainer != (i < 2) {
+			t.Errorf("before call %d it awaits a trainer: %v", i, i >= 2)
+		}
 		over := p.state.attend(c.Request)
 		during := isAway()
 		if over(); during != c.during || isAway() != c.after {

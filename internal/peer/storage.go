@@ -7,34 +7,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
-	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
-
-// openResults migrates a folder once, if a peer has used it. At any other time, a file of an older release's name is a person's.
-func openResults(config Config) (*resultstore.Store, []*resultstore.File, error) {
-	dir, mark := filepath.Join(config.Dir, "results"), filepath.Join(config.Dir, "swarmweave-results.migrated")
-	if _, err := os.Stat(mark); errors.Is(err, os.ErrNotExist) {
-		credentials, err := identity.LoadOrCreate(config.Dir, config.Invite.Pin)
-		if err == nil && credentials.Role == identity.Peer {
-			if err := resultstore.Migrate(dir); err != nil {
-				return nil, nil, err
-			}
-		}
-		if err == nil { // or else Enrol says why
-			_ = os.WriteFile(mark, nil, 0o600) // a peer with a full disk must still serve what it has
-		}
-	}
-	return resultstore.Open(dir)
-}
 
 // storage puts the member's bytes in memory and in the peer's folder.
 type storage struct {
@@ -123,6 +107,26 @@ func (p *Peer) makeRoom() {
 		defer p.mu.Unlock()
 		p.member.MakeRoom(free)
 	}
+}
+
+// spareDiskBytes is the room, on the disk and within the volunteer's limit, that nothing else will soon need. It may be negative.
+func (p *Peer) spareDiskBytes() int64 {
+	free, err := quota.FreeBytes(p.results.Dir())
+	if err != nil {
+		return -1
+	}
+	const othersBytes = 1 << 30 // for the machine's other programs
+	room := int64(free) - othersBytes
+	if limit := p.config.DiskBytes; limit > 0 {
+		room = min(room, limit-quota.Used(p.config.Dir))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return room - p.member.RoomBytes()
+}
+
+func (p *Peer) unstashed(ticket worker.Ticket, data []byte) {
+	p.tell(func(now time.Time) { p.core.Unstashed(now, ticket, data) })
 }
 
 // restore offers the results of an earlier life again.

@@ -32,7 +32,8 @@ func (s *stream) Read(b []byte) (int, error) {
 		s.emit(trainer.Reply{Event: trainer.EventReady})
 	}
 	n, err := s.conn.Read(b)
-	if s.unread -= int64(n); s.unread == 0 {
+	s.unread -= int64(n)
+	if s.unread == 0 {
 		s.watchCaller()
 	}
 	return n, err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -14,23 +15,28 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
+// One core decodes too few large inputs for a quick trainer, so some more are decoded beside the one that it waits for.
+const decodedAhead = 1
+
 // A workbench is a call in which the trainer does tasks.
 type workbench struct {
 	*call
 	answers chan func() answer // each waits until its output is coded
+	rooms   *rooms
 
 	// These are nil until the first task.
 	given   chan struct{} // one for each that is unanswered
-	decoded chan func()   // the next input is decoded while the trainer reads this one
+	decoded chan func()   // each waits until its input is decoded, and writes it
 	stop    func()
 
 	// inputBytes and outputBytes count parcels, as they cross the links.
 	inputBytes, outputBytes uint64
 }
 
-// work serves a trial or a pipeline request. It cancels the call when the trainer hangs up.
-func (c *call) work(hangUp context.CancelFunc) (trainer.Reply, error) {
-	w := &workbench{call: c, answers: make(chan func() answer, 1)}
+// work serves a trial or a pipeline request. It cancels the call when the trainer hangs up. The file is the request's, or nil.
+func (c *call) work(hangUp context.CancelFunc, file *os.File) (trainer.Reply, error) {
+	w := &workbench{call: c, answers: make(chan func() answer, 1), rooms: c.openRooms(file)}
+	defer w.rooms.close()
 	c.running.Go(func() {
 		defer hangUp()
 		w.listen()
@@ -60,7 +66,8 @@ func (c *call) work(hangUp context.CancelFunc) (trainer.Reply, error) {
 
 // listen reads the trainer's answers until it hangs up.
 func (w *workbench) listen() {
-	for lines := bufio.NewReader(w.rest); ; {
+	const longestLineBytes = 16 << 10
+	for lines := bufio.NewReaderSize(w.rest, longestLineBytes); ; {
 		a, err := w.readAnswer(lines)
 		if err != nil {
 			return
@@ -117,7 +124,7 @@ func (w *workbench) start(activationBytes uint32) {
 	var working sync.WaitGroup
 	ctx, cancel := context.WithCancel(w.ctx)
 	relax := w.makeRoom(activationBytes)
-	w.given, w.decoded = make(chan struct{}, w.flow.MostTasks()), make(chan func())
+	w.given, w.decoded = make(chan struct{}, w.flow.MostTasks()), make(chan func(), decodedAhead)
 	working.Go(func() { w.collect(ctx) })
 	working.Go(func() {
 		for write := range w.decoded {

@@ -81,7 +81,8 @@ func (d *download) Read(b []byte) (int, error) {
 			return 0, err
 		}
 		d.watchdog.Reset(core.LeaderPatience)
-		if d.unread = piece.Data; d.rate > 0 {
+		d.unread = piece.Data
+		if d.rate > 0 {
 			time.Sleep(time.Duration(float32(len(d.unread)) / d.rate * float32(time.Second)))
 		}
 	}

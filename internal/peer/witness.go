@@ -87,7 +87,8 @@ func (p *Peer) keepCopy(ctx context.Context) {
 		} else if client != nil && time.Since(p.lines.LastOrderAt()) < time.Second {
 			kept, err = p.copyRecords(ctx, client, kept)
 		}
-		if sleep(ctx, copyPause); err == nil { // The dossier tells of a disk that fails.
+		sleep(ctx, copyPause)
+		if err == nil { // The dossier tells of a disk that fails.
 			select {
 			case <-ctx.Done():
 			case <-p.dossier.copyBell:
@@ -107,7 +108,8 @@ func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kep
 		for _, piece := range reply.GetPieces() {
 			err = errors.Join(err, store.PutPiece(piece))
 		}
-		if next = cmp.Or(reply.GetInventory(), next); err != nil || next == kept {
+		next = cmp.Or(reply.GetInventory(), next)
+		if err != nil || next == kept {
 			return kept, err
 		}
 		var old, inventory pb.Inventory
@@ -199,7 +201,8 @@ func inBatches(all [][]byte) (batches [][][]byte) {
 		if len(one) == 0 || len(one) > offerBytes {
 			continue
 		}
-		if usedBytes += len(one); usedBytes > offerBytes {
+		usedBytes += len(one)
+		if usedBytes > offerBytes {
 			batches, usedBytes = append(batches, nil), len(one)
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], one)

@@ -53,7 +53,7 @@ func exhaustive(m *model) search.Cost {
 // A plan with a flaw that could have been avoided is infinitely far.
 func gapToBest(peers, stages int, seed uint64) float64 {
 	random := seeded(seed)
-	work := pipeline(stages, []int{0, 10, 100, 100, 1000}[random.IntN(5)])
+	work := pipelined(stages, []int{0, 10, 100, 100, 1000}[random.IntN(5)])
 	work.VectorBytes = []float64{1e6, 6e6, 50e6}[random.IntN(3)]
 	work.ActivationBytes = []float64{0.1e6, 0.5e6, 5e6}[random.IntN(3)]
 	swarm := uneven(peers, random)

@@ -26,7 +26,7 @@ func averaging(stages int) Work {
 	return Work{Stages: stages, GroupMin: 16, GroupMax: 64, VectorBytes: 50e6}
 }
 
-func pipeline(stages, microbatches int) Work {
+func pipelined(stages, microbatches int) Work {
 	work := averaging(stages)
 	work.StateBytes, work.Microbatches, work.ActivationBytes, work.ComputeS = 150e6, microbatches, 0.5e6, 0.5
 	return work

@@ -14,6 +14,9 @@ import (
 const (
 	// idleToll is the share of a step charged for idling everybody: a volunteer came to compute.
 	idleToll = 0.1
+	// With overlap, short vectors' slow lines cost about what they bring, so at that toll the measurements' errors decided who rests.
+	// And a rest is seldom undone, as that takes a whole state through the line. See journal/946-seating-all-640.md.
+	overlapsIdleToll = 0.5
 	// firstIdleToll is charged as well for idling anybody.
 	firstIdleToll = 0.01
 	// Links that differ by less than this are of one kind, for all that the measurements can tell.
@@ -62,7 +65,7 @@ func (m *model) crews() []*model {
 	options = slices.DeleteFunc(options, func(crew *model) bool { return !crew.isEnough() })
 	seconds := map[*model]float64{}
 	for _, crew := range options {
-		seconds[crew] = crew.evenStepS() * (1 + crew.idlingToll())
+		seconds[crew] = crew.evenCostS()
 	}
 	slices.SortStableFunc(options, func(a, b *model) int { return cmp.Compare(seconds[a], seconds[b]) })
 	crews := options[:1:1]
@@ -75,6 +78,21 @@ func (m *model) crews() []*model {
 		crews = append(crews, m)
 	}
 	return crews
+}
+
+// crewsBeside returns the present crew, and after it those that could beat it.
+func (m *model) crewsBeside(present *model) []*model {
+	rivals := slices.DeleteFunc(m.crews(), func(crew *model) bool { return slices.Equal(crew.idled, present.idled) || !crew.couldBeat(present) })
+	return slices.Insert(rivals, 0, present)
+}
+
+// couldBeat reports whether a crew is worth a search beside the present one. Even stages underrate the larger, by this much at most.
+func (m *model) couldBeat(present *model) bool {
+	const underrated = 0.1
+	if len(m.peers) > len(present.peers) {
+		return m.evenCostS() < (1+underrated)*present.evenCostS()
+	}
+	return m.evenCostS() < (1-replanGain)*present.evenCostS()
 }
 
 // isSlowerThan idles nobody on a guess, except until its link has been probed: one slow newcomer would undo the gain.
@@ -143,12 +161,13 @@ func (m *model) isEnough() bool {
 	return m.idled == nil || (len(m.links(func(p *peer) bool { return p.serves && !p.Silent })) >= fewestPeers*m.work.Stages && m.allOwners > 0)
 }
 
-// evenStepS is the step if the peers could be spread perfectly evenly: as if one stage of them all did every stage's work.
-func (m *model) evenStepS() float64 {
+// evenCostS is the step if the peers could be spread perfectly evenly, as if one stage of them all did every stage's work.
+// It includes the toll for idling.
+func (m *model) evenCostS() float64 {
 	pooled := *m
 	pooled.work.Microbatches *= m.work.Stages
 	l := rough{&pooled}.Stage(m.work.Stages/2, m.everyone())
-	return m.step(slices.Repeat([]load{l}, m.work.Stages), make([]search.Boundary, m.work.Stages)).seconds
+	return m.step(slices.Repeat([]load{l}, m.work.Stages), make([]search.Boundary, m.work.Stages)).seconds * (1 + m.idlingToll())
 }
 
 // idlingToll is the share of a step that the idling must gain.
@@ -156,7 +175,11 @@ func (m *model) idlingToll() float64 {
 	if m.idled == nil {
 		return 0
 	}
-	return firstIdleToll + idleToll*float64(len(m.idled))/float64(len(m.idled)+len(m.peers))
+	toll := idleToll
+	if m.work.Overlap {
+		toll = overlapsIdleToll
+	}
+	return firstIdleToll + toll*float64(len(m.idled))/float64(len(m.idled)+len(m.peers))
 }
 
 // A solution is a layout of a model, with what it costs.

@@ -17,7 +17,7 @@ func withSlowUplinks() Swarm {
 func TestSlowUplinksAreIdledOnlyIfTheyCostMoreThanTheyBring(t *testing.T) {
 	swarm := withSlowUplinks()
 	for microbatches, want := range map[int][]uint64{0: nil, 100: {0, 1, 2, 3}, 10_000: nil} {
-		work := pipeline(2, microbatches)
+		work := pipelined(2, microbatches)
 		plan := must(Place(swarm, work, 1))
 		if checkPlan(t, plan, swarm, work); !slices.Equal(plan.Idled, want) {
 			t.Errorf("with %d microbatches, %v are idled, not %v", microbatches, plan.Idled, want)
@@ -29,7 +29,7 @@ func TestSlowUplinksAreIdledOnlyIfTheyCostMoreThanTheyBring(t *testing.T) {
 }
 
 func TestAnIdledPeerWorksAgainWhenItsUplinkIsFast(t *testing.T) {
-	swarm, work := withSlowUplinks(), pipeline(2, 100)
+	swarm, work := withSlowUplinks(), pipelined(2, 100)
 	plan := must(Place(swarm, work, 1))
 	swarm.Peers[0].Up = 100 * mbit
 	newcomer := volunteer(20, 100, 400)
@@ -49,7 +49,7 @@ func TestMostPeersMayRestIfEveryStageKeepsThreeAtWork(t *testing.T) {
 		for i := range fast {
 			swarm.Peers[i].Up = 1000 * mbit
 		}
-		plan := must(Place(swarm, pipeline(2, 10), 1))
+		plan := must(Place(swarm, pipelined(2, 10), 1))
 		working := plan.Except(plan.Idles).Stages
 		if len(plan.Idled) != want || min(len(slices.Concat(working[0]...)), len(slices.Concat(working[1]...))) < 3 {
 			t.Errorf("with %d fast peers the plan is %v", fast, plan)
@@ -58,7 +58,7 @@ func TestMostPeersMayRestIfEveryStageKeepsThreeAtWork(t *testing.T) {
 }
 
 func TestThoseWhoHaveAStagesStateRestOnlyOnceOthersHaveIt(t *testing.T) {
-	swarm, work := alike(6, 10, 400), pipeline(2, 10)
+	swarm, work := alike(6, 10, 400), pipelined(2, 10)
 	plan := must(Place(swarm, work, 1))
 	for id := range uint64(8) {
 		swarm.Peers = append(swarm.Peers, volunteer(6+id, 1000, 1000))
@@ -74,7 +74,7 @@ func TestThoseWhoHaveAStagesStateRestOnlyOnceOthersHaveIt(t *testing.T) {
 func TestNobodyIsIdledOnALinkThatWasNeverFull(t *testing.T) {
 	swarm := withSlowUplinks()
 	swarm.Peers[4].Up, swarm.Peers[5].Up, swarm.Peers[5].Unfilled = 15*mbit, 15*mbit, true
-	if plan := must(Place(swarm, pipeline(2, 100), 1)); !plan.Idles(0) || plan.Idles(5) {
+	if plan := must(Place(swarm, pipelined(2, 100), 1)); !plan.Idles(0) || plan.Idles(5) {
 		t.Errorf("%v are idled", plan.Idled)
 	}
 }
@@ -85,13 +85,13 @@ func TestNobodyIsIdledForTheNoiseInAMeasurement(t *testing.T) {
 		swarm.Peers[i].Up *= 0.85 + 0.2*noise.Float64()
 	}
 	swarm.Peers[0].Up, swarm.Peers[1].Up = 1000*mbit, 1000*mbit
-	if plan := must(Place(swarm, pipeline(2, 10), 1)); plan.Idled != nil {
+	if plan := must(Place(swarm, pipelined(2, 10), 1)); plan.Idled != nil {
 		t.Errorf("%v are idled", plan.Idled)
 	}
 }
 
 func TestAWaveOfNewcomersRestsUntilItIsMeasuredAndIdlesNobodyElse(t *testing.T) {
-	swarm, work := withSlowUplinks(), pipeline(2, 100)
+	swarm, work := withSlowUplinks(), pipelined(2, 100)
 	plan := must(Place(swarm, work, 1))
 	for id := range uint64(20) {
 		newcomer := volunteer(20+id, 100, 400)
@@ -122,9 +122,9 @@ func TestIdlingLeavesEveryStageAWorker(t *testing.T) {
 
 func TestRestingPeersAreWokenOnlyIfThatPaysForTheirStates(t *testing.T) {
 	swarm := withSlowUplinks()
-	plan := must(Place(swarm, pipeline(1, 50), 1))
+	plan := must(Place(swarm, pipelined(1, 50), 1))
 	for stateBytes, want := range map[float64]int{150e6: 0, 1e12: 4} {
-		work := pipeline(1, 10_000)
+		work := pipelined(1, 10_000)
 		work.StateBytes = stateBytes
 		if next := must(Replan(plan, swarm, work, 1)); len(plan.Idled) != 4 || len(next.Idled) != want {
 			t.Errorf("with states of %g bytes, %v of %v still rest", stateBytes, next.Idled, plan.Idled)
@@ -133,7 +133,7 @@ func TestRestingPeersAreWokenOnlyIfThatPaysForTheirStates(t *testing.T) {
 }
 
 func TestSlowPeersThatMayNotRestAreSpares(t *testing.T) {
-	swarm, work := alike(6, 1, 100), pipeline(2, 20)
+	swarm, work := alike(6, 1, 100), pipelined(2, 20)
 	swarm.Peers[0].Up, swarm.Peers[3].Up, work.Noise = 100*mbit, 100*mbit, 0.05
 	plan := Plan{Stages: [][][]uint64{{{0, 1, 2}}, {{3, 4, 5}}}}
 	if spares := must(Predict(plan, swarm, work)).Spares; len(spares) != 4 || spares[0] || spares[3] {
@@ -146,7 +146,7 @@ func TestSlowPeersThatMayNotRestAreSpares(t *testing.T) {
 }
 
 func TestAStageThatNeedsASlowReplicaIsSentAFastOne(t *testing.T) {
-	swarm, work := alike(7, 1000, 1000), pipeline(2, 10)
+	swarm, work := alike(7, 1000, 1000), pipelined(2, 10)
 	swarm.Peers[0].Up = 10 * mbit
 	plan := must(Replan(Plan{Stages: [][][]uint64{{{0, 1, 2}}, {{3, 4, 5, 6}}}}, swarm, work, 1))
 	if len(slices.Concat(plan.Stages[0]...)) != 4 || plan.Idled != nil {
@@ -158,10 +158,43 @@ func TestAStageThatNeedsASlowReplicaIsSentAFastOne(t *testing.T) {
 }
 
 func TestNobodyRestsWhileTheWorkersAloneKeepTheStates(t *testing.T) {
-	swarm, work := withSlowUplinks(), pipeline(2, 100)
+	swarm, work := withSlowUplinks(), pipelined(2, 100)
 	plan := must(Place(swarm, work, 1))
 	work.NobodyRests = true
 	if fresh, next := must(Place(swarm, work, 1)), must(Replan(plan, swarm, work, 1)); plan.Idled == nil || fresh.Idled != nil || next.Idled != nil {
 		t.Errorf("%v were idled, and now %v or %v are", plan.Idled, fresh.Idled, next.Idled)
+	}
+}
+
+func TestARefitShowsThatASearchIsDueOnceSlowLinesMayRest(t *testing.T) {
+	swarm, work := withSlowUplinks(), pipelined(2, 100)
+	unsure := swarm.Filter(func(Peer) bool { return true })
+	for i := range unsure.Peers {
+		unsure.Peers[i].Unfilled = true
+	}
+	plan := must(Place(unsure, work, 1))
+	_, wasS, _ := Refit(plan, unsure, work)
+	refitted, costS, err := Refit(plan, swarm, work)
+	if err != nil || !refitted.Equal(plan) || costS < 1.5*wasS {
+		t.Errorf("%v becomes %v, and its figure of %.1f becomes %.1f: %v", plan, refitted, wasS, costS, err)
+	}
+}
+
+func TestWithOverlapSlowLinesWorkThoughTheirRestWouldGainAFewPercent(t *testing.T) {
+	var swarm Swarm
+	for _, kind := range []struct {
+		count    int
+		up, down float64
+	}{{6, 4, 100}, {12, 8, 200}, {8, 50, 300}, {6, 100, 100}, {5, 400, 400}, {3, 1000, 1000}} {
+		for range kind.count {
+			swarm.Peers = append(swarm.Peers, volunteer(uint64(len(swarm.Peers)), kind.up, kind.down))
+		}
+	}
+	work := Work{
+		Stages: 2, GroupMin: 16, GroupMax: 64, VectorBytes: 81e6, Noise: 0.05, Overlap: true,
+		Microbatches: 1500, ActivationBytes: 117e3, Coded: true, ComputeS: 0.04,
+	}
+	if plan := must(Place(swarm, work, 1)); plan.Idled != nil {
+		t.Errorf("%d of %d peers are idled", len(plan.Idled), len(swarm.Peers))
 	}
 }

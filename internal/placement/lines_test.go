@@ -8,7 +8,7 @@ import (
 
 // twoSites has four like peers in two stages, each of which has one at either site. IDs are in no order of sites.
 func twoSites() (Swarm, Work, Plan) {
-	swarm, work := alike(4, 100, 100), pipeline(2, 100)
+	swarm, work := alike(4, 100, 100), pipelined(2, 100)
 	swarm.Peers[1].Site, swarm.Peers[2].Site = 1, 1
 	swarm.RTT = func(a, b int) time.Duration {
 		return time.Duration(count(swarm.Peers[a].Site != swarm.Peers[b].Site)) * 200 * time.Millisecond
@@ -34,7 +34,18 @@ func TestAThinPathBetweenNeighboursBoundsTheStep(t *testing.T) {
 	const thin = 0.1 * mbit
 	swarm.Path = func(from, to int) float64 { return thin * float64(count(from == 0 && to == 3)) }
 	got := must(Predict(plan, swarm, work))
-	if leastS := 50 * work.ActivationBytes / thin; !near(got.BusyS, leastS, 0.15) || !strings.Contains(got.Bottleneck, "thin path") {
+	if leastS := 50 * work.ActivationBytes / thin; !near(got.BusyS, pathsSlack*leastS, 0.15) || !strings.Contains(got.Bottleneck, "thin path") {
 		t.Errorf("half of the microbatches need %.0f s on the path, and the prediction is %+v", leastS, got)
+	}
+}
+
+func TestAFarPairThatCarriesMuchIsARiskUntilItsPathIsMeasured(t *testing.T) {
+	swarm, work, plan := twoSites()
+	swarm.Path, work.ComputeS, work.Microbatches = nil, 0.001, 10_000
+	swarm.RTT = func(_, _ int) time.Duration { return 300 * time.Millisecond }
+	feared := must(Predict(plan, swarm, work))
+	swarm.Path = func(_, _ int) float64 { return 1e4 * mbit }
+	if known := must(Predict(plan, swarm, work)); feared.StepS != known.StepS || feared.CostS < 1.2*known.CostS {
+		t.Errorf("a step of %.0f s costs %.0f s, and one of %.0f s on a measured path %.0f s", feared.StepS, feared.CostS, known.StepS, known.CostS)
 	}
 }

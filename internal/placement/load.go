@@ -17,6 +17,7 @@ const (
 type load struct {
 	flaws   int
 	post    post
+	isFirst bool
 	servers int
 	silent  int // of those
 
@@ -37,7 +38,7 @@ type load struct {
 
 // tally returns a stage's load, all but its averaging time.
 func (m *model) tally(position int, peers []int) load {
-	l := load{post: m.work.postAt(position)}
+	l := load{post: m.work.postAt(position), isFirst: position == 0}
 	var sites siteCount
 	var owners, ownersOffWork int
 	for _, i := range peers {
@@ -72,7 +73,7 @@ func (m *model) tally(position int, peers []int) load {
 	}
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
-	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(m.idled != nil && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
+	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count((m.idled != nil || m.hasThrees) && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
 	l.flaws += loneFlaw * count(m.work.NeedsPairs && !m.spanComputers(peers))
 	l.flaws += ownerlessFlaw * count(l.servers > 0 && m.allOwners > 0 && ownersOffWork == m.allOwners)
 	return l

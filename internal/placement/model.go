@@ -21,6 +21,9 @@ type model struct {
 	idled        []uint64 // the swarm's other peers, in order
 	severalSites bool     // among the peers that serve
 	allOwners    int
+	fastest      float64        // of their links
+	hasThrees    bool           // every stage needs three that serve, and can have them
+	hazard       float64        // the peers' mean
 	whole        forecast.Round // with every peer, whatever its stage
 	pool         *forecast.Pool
 }
@@ -54,17 +57,19 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 
 func prepare(swarm Swarm, work Work) *model {
 	m := &model{swarm: swarm, work: work, peers: make([]peer, len(swarm.Peers))}
-	behind, sites := map[int]float64{}, siteCount{}
+	behind, sites, servers := map[int]float64{}, siteCount{}, 0
 	for _, p := range swarm.Peers {
 		behind[p.Port]++
 	}
 	for i, known := range swarm.Peers {
 		m.peers[i] = m.newPeer(i, behind[known.Port])
+		m.hazard, m.fastest = m.hazard+m.peers[i].Hazard/float64(len(m.peers)), max(m.fastest, m.peers[i].link())
 		if m.allOwners += count(m.peers[i].owns); m.peers[i].serves {
 			sites.add(known.Site)
+			servers++
 		}
 	}
-	m.severalSites = sites.upToTwo == 2
+	m.severalSites, m.hasThrees = sites.upToTwo == 2, work.NeedsThrees && servers >= fewestPeers*work.Stages
 	slices.SortFunc(m.peers, func(a, b peer) int { return cmp.Compare(a.ID, b.ID) })
 	m.survey()
 	m.whole = m.wholeRound()

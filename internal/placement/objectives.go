@@ -21,7 +21,7 @@ func (m *model) loadWithin(position int, peers []int, groups grouping, far reach
 	if l.silent > 0 && m.work.Microbatches == 0 {
 		groups = m.heard(groups) // or their successors would seem to crowd the round
 	}
-	if l.round = m.round(groups, far); m.work.Overlap && l.rate > 0 {
+	if l.round = m.round(groups, far, m.coding(peers, &l)); m.work.Overlap && l.rate > 0 {
 		l.carryS = m.carryS(peers, &l)
 	}
 	return l

@@ -12,7 +12,7 @@ func TestTwoThinPathsSpeakForAllBetweenTheirSites(t *testing.T) {
 	if PathsOf(swarm.Peers, one) != nil {
 		t.Error("one path, a stranger's and a cut make a limit")
 	}
-	plan, work := Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}, pipeline(2, 10)
+	plan, work := Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}, pipelined(2, 10)
 	freeS := must(Predict(plan, swarm, work)).StepS
 	swarm.Path = PathsOf(swarm.Peers, slices.Concat(one, []Limit{{0, 3, 2 * mbit}}))
 	if there, back := swarm.Path(1, 3), swarm.Path(3, 1); there != 3*mbit || back != 0 {

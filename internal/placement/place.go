@@ -26,8 +26,8 @@ func Place(swarm Swarm, work Work, seed uint64) (Plan, error) {
 		return Plan{}, err
 	}
 	crew := m
-	if crews := m.crews(); len(crews) > 1 {
-		crew = cheapestOf(crews, 0, func(m *model) (search.Layout, search.Cost) {
+	if crews := m.crewsBeside(m); len(crews) > 1 { // as in a run, which begins with all at work
+		crew = cheapestOf(crews, replanGain, func(m *model) (search.Layout, search.Cost) {
 			layout := m.fresh(screeningEffort, seed)
 			return layout, search.Price(exact{m}, layout)
 		}).model

@@ -13,7 +13,7 @@ func near(got, want, tolerance float64) bool { return math.Abs(got/want-1) <= to
 
 func TestASeedGivesOnePlanInAnyOrderOfPeers(t *testing.T) {
 	sites := [][2]float64{{0, 0}, {0, 90}, {150, 0}, {150, 20}, {70, 70}, {9, 9}}
-	peers, work := uneven(40, seeded(1)).Peers, pipeline(3, 200)
+	peers, work := uneven(40, seeded(1)).Peers, pipelined(3, 200)
 	first := must(Place(onSites(peers, sites), work, 7))
 	slices.Reverse(peers)
 	if second := must(Place(onSites(peers, sites), work, 7)); !first.Equal(second) {
@@ -99,7 +99,7 @@ func TestPredictedAveragingAgreesWithTheMinimax(t *testing.T) {
 }
 
 func TestAPipelineByHand(t *testing.T) {
-	swarm, work := alike(4, 100, 100), pipeline(2, 100)
+	swarm, work := alike(4, 100, 100), pipelined(2, 100)
 	swarm.Peers[0].Compute = 3
 	plan := Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}
 	got := must(Predict(plan, swarm, work))
@@ -113,7 +113,7 @@ func TestAPipelineByHand(t *testing.T) {
 }
 
 func TestTwoPeersBehindNATPayForARelay(t *testing.T) {
-	swarm, work := alike(4, 100, 100), pipeline(2, 100)
+	swarm, work := alike(4, 100, 100), pipelined(2, 100)
 	swarm.Peers[0].Reachable, swarm.Peers[2].Reachable = false, false
 	plan := Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}
 	direct := must(Predict(plan, swarm, work)).Stages[0]
@@ -127,7 +127,7 @@ func TestTwoPeersBehindNATPayForARelay(t *testing.T) {
 }
 
 func TestAPeerWithoutTheMemoryOnlyAggregates(t *testing.T) {
-	swarm, work := alike(6, 100, 100), pipeline(2, 100)
+	swarm, work := alike(6, 100, 100), pipelined(2, 100)
 	swarm.Peers[0].MemoryBytes = 1e6
 	plan := must(Place(swarm, work, 1))
 	checkPlan(t, plan, swarm, work)
@@ -144,7 +144,7 @@ func TestNoStageLivesOnOneSite(t *testing.T) {
 		peers[i].Site = 1
 	}
 	swarm := onSites(peers, [][2]float64{{0, 0}, {0, 250}})
-	for _, work := range []Work{averaging(3), pipeline(3, 10)} {
+	for _, work := range []Work{averaging(3), pipelined(3, 10)} {
 		for s, stage := range must(Predict(must(Place(swarm, work, 1)), swarm, work)).Stages {
 			if stage.Sites != 2 {
 				t.Errorf("stage %d is on %d sites", s, stage.Sites)
@@ -159,7 +159,7 @@ func TestAnInfeasibleSwarmGetsItsReasonAndStillAPlan(t *testing.T) {
 		"memory":      func(p *Peer) { p.MemoryBytes = 1 },
 		"aggregate":   func(p *Peer) { p.Reachable = false },
 	} {
-		swarm, work := alike(3, 100, 100), pipeline(2, 10)
+		swarm, work := alike(3, 100, 100), pipelined(2, 10)
 		spoil(&swarm.Peers[0])
 		spoil(&swarm.Peers[1])
 		swarm.Peers[2].Reachable = want != "aggregate" // one owner would do for both stages
@@ -185,7 +185,7 @@ func TestWithATargetSlowUplinksSendFewerBits(t *testing.T) {
 }
 
 func TestCodedActivationsWeighOnTheFirstStagesUplinks(t *testing.T) {
-	swarm, work := alike(20, 10, 100), pipeline(2, 10_000)
+	swarm, work := alike(20, 10, 100), pipelined(2, 10_000)
 	work.ComputeS = 0.01
 	for coded, want := range map[bool]int{false: 10, true: 12} {
 		work.Coded = coded
@@ -196,7 +196,7 @@ func TestCodedActivationsWeighOnTheFirstStagesUplinks(t *testing.T) {
 }
 
 func TestAStageThatHangsOnOneStrongPeerCostsMore(t *testing.T) {
-	swarm, work := alike(8, 1000, 1000), pipeline(2, 1000)
+	swarm, work := alike(8, 1000, 1000), pipelined(2, 1000)
 	for i, compute := range []float64{9, 1, 1, 1, 3, 3, 3, 3} {
 		swarm.Peers[i].Compute = compute
 	}

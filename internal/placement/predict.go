@@ -106,24 +106,32 @@ func (m *model) describe(peers []int, l *load) StageLoad {
 	return StageLoad{Peers: len(peers), Owners: m.owners(peers), Sites: len(sites), BusyS: l.busyS, AveragingS: l.transferS}
 }
 
-// burden takes owners to share the vector by what their own parts leave of their links.
+// burden adds a stage's peers.
 func (m *model) burden(burdens map[uint64]Burden, peers []int, l *load) {
-	spare := func(p *peer) float64 { return float64(count(p.owns)) * max(1, p.link()*l.transferS-p.partBytes) }
-	parts, allSpare, result := 0.0, 0.0, m.resultBytes()
+	o, rate := m.owning(peers, l), 0.0
 	for _, i := range peers {
-		parts, allSpare = parts+m.peers[i].partBytes, allSpare+spare(&m.peers[i])
+		rate += m.dealtRate(&m.peers[i], l, o)
 	}
 	for _, i := range peers {
 		p, b := &m.peers[i], Burden{}
-		if l.rate > 0 {
-			b.Share = p.rate[l.post] / l.rate
+		if rate > 0 {
+			b.Share = m.dealtRate(p, l, o) / rate
 		}
 		up, down := m.work.traffic(l.post)
-		microbatches, owned := b.Share*float64(m.work.Microbatches), spare(p)/max(1, allSpare)
-		b.UpBytes = wireOverhead * (microbatches*up + (1-owned)*p.partBytes + owned*float64(len(peers)-1)*result)
-		b.DownBytes = wireOverhead * (microbatches*down + (1-owned)*result + owned*(parts-p.partBytes))
+		microbatches := b.Share * float64(m.work.Microbatches)
+		b.UpBytes, b.DownBytes = o.bytes(p)
+		b.UpBytes, b.DownBytes = b.UpBytes+wireOverhead*microbatches*up, b.DownBytes+wireOverhead*microbatches*down
 		burdens[p.ID] = b
 	}
+}
+
+// dealtRate is a peer's microbatches a second. With overlap its round takes some of its link from them.
+func (m *model) dealtRate(p *peer, l *load, o owning) float64 {
+	if l.carryS == 0 || !p.serves || l.post == alone || m.work.ActivationBytes == 0 {
+		return p.rate[l.post]
+	}
+	c := m.carrier(p, l, o)
+	return c.canDo(l.carryS).amount / l.carryS
 }
 
 func (m *model) neighbours(before, after []int) (neighbours [][2]uint64, slowestS float64) {

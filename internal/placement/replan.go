@@ -36,27 +36,59 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err := m.work.fits(previous); err != nil {
 		return Plan{}, err
 	}
-	crews, gain := m.crews(), 0.0
+	var crews []*model
+	var gain float64
 	if standing := m.standingCrew(previous); standing.isEnough() {
-		crews = slices.DeleteFunc(crews, func(crew *model) bool { return slices.Equal(crew.idled, standing.idled) })
-		crews, gain = slices.Insert(crews, 0, standing), replanGain
+		crews, gain = m.crewsBeside(standing), replanGain
+	} else {
+		crews = m.crews()
 	}
 	best := cheapestOf(crews, gain, func(m *model) (search.Layout, search.Cost) {
-		layout, home := m.succeed(m.survivors(m.groupsOf(previous)))
-		layout = m.admit(layout, home)
+		layout, home := m.fitted(previous)
 		if work.Stages > 1 {
 			layout = m.rebalance(layout, home, seed)
 		}
 		return layout, m.price(layout, home, previous)
 	})
-	plan, needed := m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), m.mainstays(previous)
+	return m.following(previous, best), nil
+}
+
+// Refit is Replan without the search: it drops the departed and places the joiners, and moves nobody. It also returns a
+// figure that rises with what a search could gain: the plan's cost, times what idling others might save. With a flaw it is +Inf.
+func Refit(previous Plan, swarm Swarm, work Work) (plan Plan, costS float64, err error) {
+	m, err := newModel(swarm, work)
+	if err != nil {
+		return Plan{}, 0, err
+	}
+	if err := m.work.fits(previous); err != nil {
+		return Plan{}, 0, err
+	}
+	crew := m.standingCrew(previous)
+	layout, _ := crew.fitted(previous)
+	cost := search.Price(exact{crew}, layout)
+	cost.Seconds *= crew.evenCostS() / m.crews()[0].evenCostS()
+	if cost.Flaws > 0 || !crew.isEnough() {
+		cost.Seconds = math.Inf(1)
+	}
+	return m.following(previous, solution{crew, layout, cost}), cost.Seconds, nil
+}
+
+// fitted returns the previous plan's layout with the joiners, and each peer's home.
+func (m *model) fitted(previous Plan) (search.Layout, []int) {
+	layout, home := m.succeed(m.survivors(m.groupsOf(previous)))
+	return m.admit(layout, home), home
+}
+
+// following turns a solution into the plan after the previous one.
+func (m *model) following(previous Plan, s solution) Plan {
+	plan, needed := m.seatIdled(s.regrouped(s.groupsOf(previous), s.layout), previous), m.mainstays(previous)
 	plan.Idled = nil
-	for _, id := range best.idled {
+	for _, id := range s.idled {
 		if !needed[id] {
 			plan.Idled = append(plan.Idled, id)
 		}
 	}
-	return plan, nil
+	return plan
 }
 
 // price is what a layout costs, with its moves and with the states that those must fetch whom it wakes.

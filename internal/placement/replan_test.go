@@ -6,7 +6,7 @@ import (
 )
 
 func TestPeersArrivingOneByOneAlwaysHaveAPlan(t *testing.T) {
-	for _, work := range []Work{averaging(1), averaging(4), pipeline(3, 100)} {
+	for _, work := range []Work{averaging(1), averaging(4), pipelined(3, 100)} {
 		for _, work.MovesAreFree = range []bool{false, true} {
 			all := uneven(14, seeded(1))
 			all.Peers[0].Up, all.Peers[0].Down, all.Peers[0].Reachable = 0, 0, false
@@ -26,7 +26,7 @@ func TestPeersArrivingOneByOneAlwaysHaveAPlan(t *testing.T) {
 }
 
 func TestNothingChangesWithoutAReason(t *testing.T) {
-	for _, work := range []Work{averaging(1), averaging(2), pipeline(2, 500)} {
+	for _, work := range []Work{averaging(1), averaging(2), pipelined(2, 500)} {
 		swarm := uneven(140, seeded(3))
 		plan := must(Place(swarm, work, 1))
 		noise := seeded(4)
@@ -67,7 +67,7 @@ func lopsided() (Swarm, Plan) {
 
 func TestPeersMoveOnlyWhenItPays(t *testing.T) {
 	swarm, plan := lopsided()
-	work := pipeline(2, 1000)
+	work := pipelined(2, 1000)
 	if moved := must(Replan(plan, swarm, work, 1)).Moved(plan); len(moved) < 9 || len(moved) > 10 {
 		t.Errorf("moved %v, want about the 10 that level the stages", moved)
 	}
@@ -86,14 +86,14 @@ func TestAPeerThatHasJustMovedStays(t *testing.T) {
 	for i := range swarm.Peers {
 		swarm.Peers[i].JustMoved = true
 	}
-	if moved := must(Replan(plan, swarm, pipeline(2, 1000), 1)).Moved(plan); len(moved) != 0 {
+	if moved := must(Replan(plan, swarm, pipelined(2, 1000), 1)).Moved(plan); len(moved) != 0 {
 		t.Errorf("moved %v again", moved)
 	}
 }
 
 func TestAStageKeepsHoldersOnTwoSites(t *testing.T) {
 	for seed := range uint64(20) {
-		swarm, work := uneven(10, seeded(seed)), pipeline(3, 1000)
+		swarm, work := uneven(10, seeded(seed)), pipelined(3, 1000)
 		work.StateBytes = 0
 		// Some peers are not in the plan yet. They hold nothing, so they must not stand in for those who do.
 		plan := must(Random(swarm.Filter(func(p Peer) bool { return p.ID < 7 }), work, seed))
@@ -154,7 +154,7 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItIsShortOfPeers(t *testing.T)
 
 func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
 	for stateBytes, within := range map[float64]float64{0: 1 + moveToll + replanGain, 150e6: 1.15} {
-		swarm, work := uneven(120, seeded(6)), pipeline(5, 300)
+		swarm, work := uneven(120, seeded(6)), pipelined(5, 300)
 		work.VectorBytes, work.StateBytes = 10e6, stateBytes
 		plan, best := must(Random(swarm, work, 1)), must(Predict(must(Place(swarm, work, 1)), swarm, work)).CostS
 		for replans := range 2 {
@@ -176,7 +176,7 @@ func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
 
 func TestAJoinerTakesThePlaceOfAPeerThatHasFallenSilent(t *testing.T) {
 	for silent := range 8 {
-		swarm, work := alike(8, 100, 100), pipeline(4, 100)
+		swarm, work := alike(8, 100, 100), pipelined(4, 100)
 		plan := must(Place(swarm, work, 1))
 		swarm.Peers[silent].Silent = true
 		swarm.Peers = append(swarm.Peers, volunteer(8, 100, 100))
@@ -228,5 +228,20 @@ func TestACrowdThatJoinsAtOnceIsAdmittedWithLittleWork(t *testing.T) {
 	}
 	if i := slices.IndexFunc(layout, func(stage []int) bool { return len(stage) != peers/stages }); i >= 0 {
 		t.Errorf("stage %d has %d peers", i, len(layout[i]))
+	}
+}
+
+func TestAMoveMustPayBeforeChurnHasChangedTheStages(t *testing.T) {
+	swarm, work := alike(16, 100, 100), pipelined(2, 1000)
+	work.Overlap = true
+	plan := Plan{Stages: [][][]uint64{{{0, 1, 2, 3, 4, 5, 6}}, {{7, 8, 9, 10, 11, 12, 13, 14, 15}}}}
+	work.StateBytes = 2e9
+	for perMinute, want := range map[float64]int{0.001: 1, 0.1: 0} {
+		for i := range swarm.Peers {
+			swarm.Peers[i].Hazard = perMinute / 60
+		}
+		if moved := must(Replan(plan, swarm, work, 1)).Moved(plan); len(moved) != want {
+			t.Errorf("if %v of the peers leave in a minute, %v move", perMinute, moved)
+		}
 	}
 }

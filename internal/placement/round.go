@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -90,17 +91,18 @@ func (m *model) newPool() *forecast.Pool {
 // A round is one stage's averaging.
 type round struct {
 	outline   forecast.Outline
+	coding    coding
 	transferS float64 // for the vector's bytes alone
 	roundS    float64 // as a trainer sees it
 }
 
 // round prices a stage as the conductor would run it: with guests, if its own owners leave enough to gain.
-func (m *model) round(groups grouping, far reach) round {
-	r := round{outline: m.pool.Outline(groups, far.rttS)}
+func (m *model) round(groups grouping, far reach, c coding) round {
+	r := round{outline: m.pool.Outline(groups, far.rttS), coding: c}
 	if r.transferS = min(r.outline.Alone, planner.Tolerates(r.outline.Helped)); math.IsInf(r.transferS, 1) {
 		r.transferS = r.outline.Floor // nobody can own, which is a flaw
 	}
-	r.transferS = max(r.transferS, far.pathS)
+	r.transferS = max(cmp.Or(c.seconds, r.transferS), far.pathS)
 	if r.roundS = wireOverhead*r.transferS + r.outline.Ending + commitS; m.work.isLossy() {
 		r.roundS += m.work.VectorBytes / codingRate
 	}
@@ -131,4 +133,32 @@ func (m *model) reach(peers []int) reach {
 	a := farthestFrom(slices.Min(peers))
 	b, sliceBytes := farthestFrom(a), float64(m.whole.Chunks)*m.whole.ChunkBytes/float64(len(peers))
 	return reach{m.rttS(a, b), 2 * sliceBytes / min(m.pathRate(a, b), m.pathRate(b, a))}
+}
+
+// An owning is how a stage's owners share the vector: by what their own parts leave of their links, and whatever their
+// computers leave of those. Guests take what is too much for them.
+type owning struct {
+	coding
+	transferS, others, partsBytes, spareBytes float64
+}
+
+func (m *model) owning(peers []int, l *load) owning {
+	o := owning{coding: l.coding, transferS: l.transferS, others: float64(len(peers) - 1)}
+	for _, i := range peers {
+		o.partsBytes, o.spareBytes = o.partsBytes+o.partBytes(&m.peers[i]), o.spareBytes+o.spare(&m.peers[i])
+	}
+	o.spareBytes = max(o.spareBytes, (o.others-1)*o.resultBytes, 1)
+	return o
+}
+
+func (o owning) spare(p *peer) float64 {
+	return float64(count(p.owns)) * max(1, p.link()*o.transferS-o.partBytes(p))
+}
+
+// bytes is what the round puts on a member's link.
+func (o owning) bytes(p *peer) (up, down float64) {
+	const ackShare = 0.018 // of a download goes up again
+	owned, part := o.spare(p)/o.spareBytes, o.partBytes(p)
+	up, down = (1-owned)*part+owned*o.others*o.resultBytes, (1-owned)*o.resultBytes+owned*(o.partsBytes-part)
+	return wireOverhead * (up + ackShare*down), wireOverhead * down
 }

@@ -49,17 +49,31 @@ func (m *model) step(stages []load, boundaries []search.Boundary) step {
 	s.unevenness, s.thinness = imbalance(stages)
 	if m.work.Microbatches > 0 {
 		s.thinness = 0 // every stage has all the microbatches
-		m.pipe(s.stages, stages, boundaries)
+		for i := range stages {
+			if s.stages[i].busyS = stages[i].busyS; i > 0 {
+				s.stages[i].busyS = max(stages[i].busyS, m.relayS(&stages[i-1], &stages[i]), boundaries[i-1].BusyS)
+			}
+		}
+		pipe(s.stages, stages, boundaries)
 	}
 	for i := range stages {
 		s.flaws, s.seconds = s.flaws+stages[i].flaws, max(s.seconds, s.stages[i].doneS+stages[i].roundS)
 	}
 	if s.riskS, s.inTurnS = m.riskS(&s, stages), s.seconds; m.work.Overlap && m.work.Microbatches > 0 {
-		s.seconds = overlappedS(stages, s.stages, s.inTurnS)
+		s.seconds = min(s.inTurnS, overlappedS(stages, s.stages, boundaries))
 	}
 	s.seconds += m.upkeepS(stages, s.seconds)
-	s.riskS += outagesS(stages)
+	s.riskS += outagesS(stages) + thinPathsS(boundaries, s.seconds)
 	return s
+}
+
+// thinPathsS is the delay to expect from paths that have not been measured.
+func thinPathsS(boundaries []search.Boundary, stepS float64) (delayS float64) {
+	const chance = 0.3
+	for _, b := range boundaries {
+		delayS = max(delayS, chance*(b.FearedS-stepS))
+	}
+	return delayS
 }
 
 // outagesS is the delay to expect from stages that have lost their strongest peer. That is least if every stage has
@@ -94,12 +108,10 @@ func (m *model) upkeepS(stages []load, stepS float64) (most float64) {
 
 // pipe follows the microbatches out and back. A stage begins when the first has reached it, and ends when it has done
 // its own work and has had the last gradient. The last stage has to wait for the last activation instead.
-func (m *model) pipe(timings []timing, stages []load, boundaries []search.Boundary) {
+// It takes the timings' busyS, and sets the rest.
+func pipe(timings []timing, stages []load, boundaries []search.Boundary) {
 	busiestS := math.SmallestNonzeroFloat64
 	for i := range stages {
-		if timings[i].busyS = stages[i].busyS; i > 0 {
-			timings[i].busyS = max(stages[i].busyS, m.relayS(&stages[i-1], &stages[i]), boundaries[i-1].BusyS)
-		}
 		busiestS = max(busiestS, timings[i].busyS)
 	}
 	last, spreadS, reachedS, feedingS := len(stages)-1, spread*busiestS, conductingS+settlingS, 0.0

@@ -24,6 +24,7 @@ type Peer struct {
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
 	Finishing   bool    // its trainer has done its last step, which its stage has yet to keep, so it is of use to no other
 	Silent      bool    // it keeps its place for now, but is probably gone
+	Missing     bool    // it has been silent for so long that no work is planned for it
 	OffWork     bool    // its trainer does nothing, or it has none, so it can own only as another stage's guest
 	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back
 	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
@@ -84,6 +85,7 @@ type Work struct {
 	Stages             int
 	GroupMin, GroupMax int
 	VectorBytes        float64 // the gradient that a stage averages, as float32
+	UnsentBytes        float64 // what a gradient has beyond that, with short vectors
 	TargetS            float64 // how long a round should take, with precisions to match; 0: no loss
 	Noise              float64 // in place of a target: the error that the shortest round may have
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
@@ -98,6 +100,8 @@ type Work struct {
 	NobodyRests bool
 	// NeedsPairs says that a stage on one computer cannot work for long.
 	NeedsPairs bool
+	// NeedsThrees says that a stage of two would wait long for the archive, which has yet to fetch the states.
+	NeedsThrees bool
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
 	MovesAreFree bool
 }
@@ -167,15 +171,15 @@ func (p Plan) WithoutMoves(before Plan) Plan {
 	return p
 }
 
-// RefilledAsIn gives each empty stage one of the peers that another plan has there. It empties no stage for that.
-func (p Plan) RefilledAsIn(other Plan) Plan {
-	size := func(stage int) int { return len(slices.Concat(p.Stages[stage]...)) }
+// RefilledAsIn gives a stage the peers that another plan has there, until they suffice. It leaves no stage smaller than the one that it fills.
+func (p Plan) RefilledAsIn(other Plan, suffice func(stage int, peers []uint64) bool) Plan {
+	peersIn := func(stage int) []uint64 { return slices.Concat(p.Stages[stage]...) }
 	for stage, groups := range other.Stages {
 		for _, id := range slices.Concat(groups...) {
-			if size(stage) > 0 {
+			if suffice(stage, peersIn(stage)) {
 				break
 			}
-			if from, isPlaced := p.StageOf()[id]; isPlaced && size(from) > 1 {
+			if from, isPlaced := p.StageOf()[id]; isPlaced && len(peersIn(from)) > len(peersIn(stage))+1 {
 				p = p.With(id, stage)
 			}
 		}
@@ -217,7 +221,10 @@ func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
 func (w Work) isLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
 
 // StageBytes is the least memory that serving a stage takes. With overlap, each open step has a copy of the weights.
-func (w Work) StageBytes() float64 { return w.StateBytes + w.VectorBytes*float64(1+2*count(w.Overlap)) }
+// Short vectors leave a residual, which is kept beside the one before until the receipt.
+func (w Work) StageBytes() float64 {
+	return w.StateBytes + (w.VectorBytes+w.UnsentBytes)*float64(1+2*count(w.Overlap)) + 2*w.UnsentBytes
+}
 
 func (w Work) validate() error {
 	switch {

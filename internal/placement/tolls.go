@@ -44,6 +44,7 @@ type tolled struct {
 	servers   []int       // by stage: the peers of the previous plan that are left to serve it
 	desperate []bool      // by stage
 	strengths []float64   // by stage, of its holders
+	awaitsOne bool        // some peer that is not at work may soon be again
 }
 
 // A tolledLoad is a stage's load, with what the moves into it cost.
@@ -63,6 +64,7 @@ func (m *model) tolled(objective search.Objective[load], home []int) search.Obje
 		if stage == joiner {
 			continue
 		}
+		t.awaitsOne = t.awaitsOne || m.peers[i].Missing || m.peers[i].Paused
 		if t.servers[stage] += count(m.peers[i].serves && !m.peers[i].Silent); t.holds[i] {
 			t.holders[stage].add(m.peers[i].Site)
 			t.strengths[stage] += m.strength(&m.peers[i], stage)
@@ -127,6 +129,8 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	if lost := t.holders[position].upToTwo - staying.upToTwo; lost > 0 {
 		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
 	}
+	// To part a pair for a stage of one only moves the risk, and leaves it there once the absent peer is back.
+	l.flaws += loneFlaw * count(t.awaitsOne && t.servers[position] > 1 && l.servers < 2)
 	// A stage whose last newcomers are still fetching has none to spare.
 	if needed := min(t.strengths[position], leastKept*all); kept < needed && t.m.work.StateBytes > 0 {
 		l.shortfall = 1 - kept/needed
@@ -182,14 +186,22 @@ func (t tolled) findDesperate() []bool {
 	return desperate
 }
 
-// paybackSteps is longer in a pipeline, which runs at its weakest stage's pace until somebody moves.
-func (w Work) paybackSteps() float64 { return paybackSteps * float64(1+count(w.Microbatches > 0)) }
+// paybackSteps is longer in a pipeline, which runs at its weakest stage's pace until somebody moves. But it ends once churn
+// has changed the stages anyway, as the joiners go where they are needed.
+func (m *model) paybackSteps(stepS float64) float64 {
+	const turnover, leastSteps = 0.15, 4
+	if m.work.Microbatches == 0 {
+		return paybackSteps
+	}
+	return min(2*paybackSteps, max(leastSteps, turnover/(m.hazard*stepS)))
+}
 
 // IsFarBehind reports whether a stage at one step is too far from another for a peer to wait there.
 func IsFarBehind(step, other uint64) bool { return step+paybackSteps < other }
 
 // fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
 // that is the newcomer's part of the stage's work, for as long as the fetch takes, and the time that the others' links spend on it.
+// However small the state, it also misses the steps that were open when it came.
 func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	if !p.serves {
 		return 0
@@ -198,7 +210,8 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	if l.rate > 0 {
 		part = p.rate[l.post] / l.rate
 	}
-	return m.work.StateBytes * (part/(fetchShare*p.Down) + 1/max(l.reachableRate, p.Down))
+	missedS := float64(1+count(m.work.Overlap)) * l.busyS
+	return part*missedS + m.work.StateBytes*(part/(fetchShare*p.Down)+1/max(l.reachableRate, p.Down))
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []search.Boundary) search.Cost {
@@ -210,6 +223,6 @@ func (t tolled) Total(stages []tolledLoad, boundaries []search.Boundary) search.
 	}
 	fetchS := math.Sqrt(squaresS) // all stages fetch at once, so the step loses little more than the worst does
 	cost := t.Objective.Total(loads, boundaries)
-	cost.Seconds = cost.Seconds*(1+toll) + fetchS/t.m.work.paybackSteps()
+	cost.Seconds = cost.Seconds*(1+toll) + fetchS/t.m.paybackSteps(cost.Seconds)
 	return cost
 }

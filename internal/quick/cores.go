@@ -31,7 +31,8 @@ func Hurry() (done func()) {
 	count := func(change int) {
 		cores.Lock()
 		defer cores.Unlock()
-		if cores.hurrying += change; cores.hurrying > 0 {
+		cores.hurrying += change
+		if cores.hurrying > 0 {
 			runtime.GOMAXPROCS(cores.wide) // 0, before any call to Narrow, changes nothing
 		} else {
 			runtime.GOMAXPROCS(cores.narrow)

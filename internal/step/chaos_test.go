@@ -146,8 +146,6 @@ func (c *chaos) strike(p *peer, l *leader) {
 		c.due = c.due[1:]
 	case draw == 9 && len(c.uploaded) > 0:
 		l.dropped[c.uploaded[len(c.uploaded)-1].ID] = true
-	case draw == 10 && len(open) > 0:
-		open[c.IntN(len(open))].Shorten()
 	case draw == 11 && len(open) > 0 && c.IntN(4) == 0:
 		open[c.IntN(len(open))].Doom(step.Abort{Cause: step.Cancelled})
 	case draw == 12:
@@ -378,6 +376,7 @@ type pass struct {
 type graph struct {
 	input, factor uint64
 	counts        bool
+	isUnproven    bool // it was called repeatable, and yet its gradient may be another pass's
 }
 
 type sum struct {
@@ -397,6 +396,7 @@ type peer struct {
 	tasks                       []worker.Task
 	graphs                      map[pass]graph
 	open                        map[desk]*sum
+	stashed                     [][]byte
 }
 
 func (c *chaos) peer(id step.Worker) *peer {
@@ -406,7 +406,18 @@ func (c *chaos) peer(id step.Worker) *peer {
 func (c *chaos) start(id step.Worker, stage int) {
 	p := &peer{c: c, id: id, stage: stage, hasMasks: c.hasMasks && c.IntN(2) == 0, graphs: map[pass]graph{}, open: map[desk]*sum{}}
 	p.Worker = worker.New(id, worker.Config{Once: c.IntN(5) == 0, KeptBytes: []int{0, 40, 1 << 20}[c.IntN(3)]})
+	if id.Peer%2 == 0 {
+		p.Stash = p
+	}
 	c.peers = append(c.peers, p)
+}
+
+// Put is a stash that refuses every fifth parcel, and loses every third.
+func (p *peer) Put(_ uint64, data []byte) worker.Ticket {
+	if p.stashed = append(p.stashed, data); len(p.stashed)%5 == 0 {
+		return 0
+	}
+	return worker.Ticket(len(p.stashed))
 }
 
 func (p *peer) restart() {
@@ -435,6 +446,12 @@ func (p *peer) work(answers int) {
 		p.c.post(func() { p.c.peer(request.To.Worker).Request(request) })
 	}
 	for _, parcel := range parcels {
+		if parcel.Ticket != 0 && parcel.Ticket%3 == 0 {
+			p.c.post(func() { p.Mislaid(parcel) })
+			continue
+		} else if parcel.Ticket != 0 {
+			parcel.Data = p.stashed[parcel.Ticket-1]
+		}
 		p.c.post(func() { p.c.peer(parcel.To.Worker).Receive(parcel) })
 	}
 	if p.News() {
@@ -485,6 +502,8 @@ func pack(value, activation uint64) worker.Result {
 	return worker.Result{Data: binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, value), activation)}
 }
 
+func mayDrawUnseen(task worker.Task) bool { return task.Microbatch%3 == 1 }
+
 func (p *peer) run(task worker.Task) (result worker.Result) {
 	at := pass{desk{task.Key, task.Seat}, task.Cell}
 	g, hasGraph := p.graphs[at]
@@ -511,9 +530,10 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 	if task.Kind != worker.Backward {
 		g = graph{input: value, factor: weightAt(task.Key, task.Position), counts: task.Counts}
 		isRepeatable = !p.hasMasks || p.c.IntN(2) == 0
-		if !isRepeatable {
+		if !isRepeatable || (p.hasMasks && mayDrawUnseen(task) && p.c.IntN(2) == 0) {
 			g.factor *= p.c.Uint64() | 1
 		}
+		g.isUnproven = isRepeatable && mayDrawUnseen(task)
 		value *= g.factor
 	}
 	switch {
@@ -522,6 +542,10 @@ func (p *peer) run(task worker.Task) (result worker.Result) {
 		result = pack(value, value)
 		result.IsRepeatable = isRepeatable
 		return result
+	case task.Kind == worker.Backward && binary.LittleEndian.Uint64(task.Data[8:]) != g.input*g.factor && g.isUnproven:
+		g.isUnproven = false
+		p.graphs[at] = g
+		return worker.Result{IsForOtherOutput: true}
 	case task.Kind == worker.Backward && binary.LittleEndian.Uint64(task.Data[8:]) != g.input*g.factor:
 		p.c.failf("%v has the gradient of another forward pass for %+v", p.id, task)
 	case task.Counts != g.counts:

@@ -27,7 +27,8 @@ func (s *Step) deal(key Key, shape Shape, roster [][]Candidate, earlier []*Step)
 	r := Record{Key: key, Shape: shape}
 	takers := make([][]taker, shape.Stages)
 	for stage := range takers {
-		if takers[stage] = s.takers(roster[stage], nil); len(takers[stage]) == 0 {
+		takers[stage] = s.takers(roster[stage], nil)
+		if len(takers[stage]) == 0 {
 			return nil
 		}
 		level(takers[stage], earlier, shape.Width(stage))
@@ -117,7 +118,8 @@ func quickest(takers []taker, cells int) []taker {
 	slices.SortStableFunc(takers, func(a, b taker) int { return cmp.Compare(aloneS(a), aloneS(b)) })
 	rate := 0.0
 	for i, t := range takers {
-		if rate += t.Rate; float64(cells) <= repairWithinS*rate {
+		rate += t.Rate
+		if float64(cells) <= repairWithinS*rate {
 			return takers[:i+1]
 		}
 	}
@@ -171,25 +173,21 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 	s.isComplete = isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 }) &&
 		!slices.ContainsFunc(s.stages, func(row stage) bool { return !isEmpty(row.unowed) })
 	unwanted := s.unwanted()
-	var spare Set
-	if s.isShortened && s.mayLose() > 0 {
-		spare = without(span(0, s.Microbatches), s.countedAnywhere())
+	sheds, keepsBegun := s.sheds(roster), false
+	for _, candidates := range roster {
+		keepsBegun = keepsBegun || slices.ContainsFunc(candidates, func(c Candidate) bool { return c.CannotRepeat && isEmpty(unwanted) })
 	}
-	sheds := s.sheds(roster)
 	for stage, row := range s.stages {
 		unwantedCells := s.cellsOf(stage, unwanted)
 		for _, number := range row.seats {
 			seat := s.seat(number)
-			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), Complete: s.isComplete}
+			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), KeepsBegun: keepsBegun, Complete: s.isComplete}
 			if shed := sheds[number]; shed > 0 {
 				// It keeps what it has begun. A run of the rest is spread evenly over the time that is left.
 				left := without(seat.owes, seat.counted)
 				advice.Shed = lowest(without(left, s.firstTaken(left, min(seat.begun, seat.left()-shed))), shed)
 			}
 			advice.Shed.AddAll(unwantedCells.Intersect(seat.holds))
-			if stage == 0 {
-				advice.Skip = spare.Intersect(seat.holds)
-			}
 			seat.setAdvice(advice)
 		}
 	}
@@ -197,7 +195,7 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 
 func (s *seat) setAdvice(a Advice) {
 	old := s.advice
-	isNew := a.Complete != old.Complete || !areEqual(a.Shed, old.Shed) || !areEqual(a.Skip, old.Skip)
+	isNew := a.Complete != old.Complete || a.KeepsBegun != old.KeepsBegun || !areEqual(a.Shed, old.Shed)
 	s.advice, s.hasNews = a, s.hasNews || (isNew && !s.isFenced())
 }
 

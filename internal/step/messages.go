@@ -3,11 +3,14 @@ package step
 // A Key names one try at a step. Work under two keys is never mixed.
 type Key struct {
 	Step, Plan uint64
-	// Base is the step after which the state was as the microbatches need it.
+	// Base is the step after which the state was as the microbatches need it, or the earliest such.
 	Base uint64
 	// Entry opened the step. It tells this try from one that an abort has voided.
 	Entry uint64
 }
+
+// Takes reports whether passes may be run on the state after some step. The true weights are as good as a guess of them.
+func (k Key) Takes(after uint64) bool { return k.Base <= after && after < k.Step }
 
 // A Worker is one run of a peer's process.
 type Worker struct{ Peer, Incarnation uint64 }
@@ -65,8 +68,10 @@ type Link struct {
 
 // Advice is the part of an assignment that is not in the ledger. None of it can make a step count wrongly.
 type Advice struct {
-	// Shed has cells to yield unless they are counted, and Skip those to yield unless they are begun.
-	Shed, Skip Set
+	// Shed has cells to yield unless they are counted.
+	Shed Set
+	// KeepsBegun spares those that have had a pass, as their next holder would need that of a neighbour again.
+	KeepsBegun bool
 	// Complete says that every cell of every stage is counted.
 	Complete bool
 }

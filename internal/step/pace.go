@@ -56,7 +56,8 @@ func (l limits) apply(roster [][]Candidate) [][]Candidate {
 func (l limits) relax() {
 	const noLimit = 1e4 // microbatches a second
 	for worker := range l {
-		if l[worker] *= forgiveness; l[worker] > noLimit {
+		l[worker] *= forgiveness
+		if l[worker] > noLimit {
 			delete(l, worker)
 		}
 	}
@@ -95,7 +96,8 @@ func (s *Step) watch(passed time.Duration, roster [][]Candidate, shown limits) {
 			if seat.queued == 0 || isWithin(seat.owes, seat.contributed) {
 				continue
 			}
-			if p.still += passed; !isAwaited {
+			p.still += passed
+			if !isAwaited {
 				continue
 			}
 			p.late += passed

@@ -260,7 +260,8 @@ func (q *Queue) opening(world World, step, decided, entry uint64) []Record {
 // contribution is being voided, but not for repairs that no cell needs.
 func (s *Step) conclude(repairs Record, abort *Abort, patience time.Duration, rounds []Round) Record {
 	receipt, failure := s.decide(patience, rounds)
-	if abort = cmp.Or(s.doom, abort, failure); abort != nil {
+	abort = cmp.Or(s.doom, abort, failure)
+	if abort != nil {
 		return Record{Key: s.key, Abort: abort}
 	}
 	voids := func(f Fence) bool { return len(f.Spared) < len(s.seat(f.Seat).contributions) }

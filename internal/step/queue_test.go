@@ -16,6 +16,7 @@ type bench struct {
 	t                    *testing.T
 	now                  time.Time
 	rates                map[uint64]float64
+	uploadsS             map[uint64]float64
 	rounds               [2]Round
 	ledger               []Entry
 	ended                []*Step
@@ -41,10 +42,10 @@ func (b *bench) Round(_ Key, stage int) Round { return b.rounds[stage] }
 
 func (b *bench) Roster(Key) [][]Candidate {
 	roster := make([][]Candidate, 2)
-	for peer := range uint64(4) {
+	for peer := range uint64(6) {
 		if rate, isThere := b.rates[peer]; isThere {
-			waits := b.isTooLate && peer < 2
-			roster[peer/2] = append(roster[peer/2], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve, IsExcused: waits, OnlyWaits: waits})
+			waits, stage := b.isTooLate && peer < 2, min(1, peer/2)
+			roster[stage] = append(roster[stage], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve, IsExcused: waits, OnlyWaits: waits, UploadS: b.uploadsS[peer]})
 		}
 	}
 	return roster
@@ -421,5 +422,15 @@ func TestAReceiptMustBeOneBatch(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestARepairGoesToWhoeverCanAlsoUploadItSoonest(t *testing.T) {
+	b := newBench(t, 1)
+	b.rates[4], b.rates[5], b.uploadsS = 10, 10, map[uint64]float64{2: 10, 4: 4, 5: 1}
+	delete(b.rates, 3)
+	b.tick()
+	if slow, quick := b.assignment(4).Owes.CountWithout(), b.assignment(5).Owes.CountWithout(); slow != 10 || quick != 40 {
+		t.Errorf("the slow uplink gets %d cells, and the quick one %d", slow, quick)
 	}
 }

@@ -1,6 +1,9 @@
 package step
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 func (r Record) changes() bool { return len(r.Fences)+len(r.Grants) > 0 || !isEmpty(r.Skipped) }
 
@@ -44,6 +47,9 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 			continue
 		}
 		if takers := s.takers(roster[stage], r.Fences); len(takers) > 0 {
+			for i, t := range takers {
+				takers[i].left += int(min(t.UploadS*t.Rate, math.MaxInt32))
+			}
 			r.Yields = append(r.Yields, yields...)
 			s.divide(&r, stage, vacant, evened(quickest(takers, vacant.CountWithout()), vacant.CountWithout()))
 		} else if offered.AddAll(row.unheld); !s.mayGetATaker(roster[stage], r.Fences) && s.isNeeded(offered) {

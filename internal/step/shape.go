@@ -100,7 +100,8 @@ func areEqual(a, b Set) bool { return isWithin(a, b) && isWithin(b, a) }
 // lowest returns the first n of a set, or all if it has no more.
 func lowest(set Set, n int) (first Set) {
 	for cell := range set.All() {
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			break
 		}
 		first.Add(cell)

@@ -1,6 +1,6 @@
 package step
 
-// A step does without a microbatch if trainers have left it out twice, or if the step is shortened and the first stage has not begun it.
+// A step does without a microbatch if trainers have left it out twice.
 // No stage can take one out of its sum. So all are advised to shed it, and it is skipped once all have.
 
 // mayLose counts the microbatches that the step can still do without.
@@ -21,9 +21,6 @@ func (s *Step) unwanted() Set {
 	var cells Set
 	for _, seat := range s.seats {
 		cells.AddAll(s.leftOutTwice(seat))
-		if s.isShortened && seat.stage == 0 {
-			cells.AddAll(seat.offered())
-		}
 	}
 	if isEmpty(cells) {
 		return nil

@@ -45,8 +45,8 @@ type Step struct {
 	abort   *Abort
 
 	// What the conductor has asked for. The next leader must ask again, unless it is stored.
-	doom                      *Abort
-	isDoomStored, isShortened bool
+	doom         *Abort
+	isDoomStored bool
 
 	complaints map[complaint]witness
 	isComplete bool // as last advised
@@ -67,9 +67,6 @@ func (s *Step) Outcome() (*Receipt, *Abort) { return s.receipt, s.abort }
 
 // Doom has the step aborted, unless its receipt is on its way already.
 func (s *Step) Doom(abort Abort) { s.doom = cmp.Or(s.doom, &abort) }
-
-// Shorten has all stages do without the microbatches that nobody has begun, up to half of the batch.
-func (s *Step) Shorten() { s.isShortened = true }
 
 // Members lists the contributions that a stage's round is to average, and says whether they are all that it needs.
 func (s *Step) Members(stage int) (members []Contribution, areAll bool) {

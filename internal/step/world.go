@@ -34,6 +34,10 @@ type Candidate struct {
 	OnlyWaits bool
 	// IsReserve says that it is given cells only if the stage has nobody else who is fit for them.
 	IsReserve bool
+	// CannotRepeat says that its trainer must give its sum up if a neighbour needs a pass again.
+	CannotRepeat bool
+	// UploadS is how long a contribution takes its uplink. A repair is done only once that has arrived.
+	UploadS float64
 }
 
 func (c Candidate) works() bool { return !c.IsExcused && c.Rate > 0 && c.Rate <= math.MaxFloat32 }

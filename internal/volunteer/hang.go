@@ -7,17 +7,23 @@ import (
 	"time"
 )
 
-// Time alone cannot tell a hang from a long step. But once some steps have committed without a trainer, its state is no only copy.
+// Time alone cannot tell a hang from a long step, so a trainer is restarted only if its state is no only copy:
+// the peer's disk has it too, or some steps have committed without it.
 const (
 	missedSteps   = 8
 	firstPatience = 30 * time.Minute
+	// One that has yet to make a call has no state, but may be downloading. It gets so many times as long.
+	slowStart = 12
 )
 
 var errHung = errors.New("it has long made no call")
 
-// away is how long the trainer has made no call, once its stage has gone on without it.
-func (v Volunteer) away(ctx context.Context) time.Duration {
-	if status, _ := v.Status(ctx); status.TrainerMissedSteps >= missedSteps && status.Idled == "" {
+// away is how long the trainer has made no call, if the run can do without its state.
+func (v Volunteer) away(ctx context.Context, startedAt time.Time) time.Duration {
+	switch status, _ := v.Status(ctx); {
+	case status.AwaitsTrainer:
+		return time.Since(startedAt) / slowStart
+	case (status.StateOnDisk || status.TrainerMissedSteps >= missedSteps) && status.Idled == "":
 		return time.Duration(status.TrainerAwayS * float64(time.Second))
 	}
 	return 0

@@ -95,12 +95,15 @@ func TestStatusTellsOfAnInstallation(t *testing.T) {
 }
 
 func TestARecallWaitsForNoStepAndTheMachineIsBackAfterIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m, began := newMachine(untilInterrupted), time.Now()
-		m.Finish = func() { time.Sleep(30 * time.Second) }
-		m.Recalls = []Recall{func() string {
-			return map[bool]string{true: "a game"}[time.Since(began) >= time.Minute && time.Since(began) < 5*time.Minute]
-		}}
-		m.want(t, 10*time.Minute, "trains 0s", "left 1m5s", "trains 5m0s", "left 10m32s")
-	})
+	// A large state needs the time of the hand-in for its save.
+	for stateBytes, left := range map[uint64]string{0: "left 1m4s", 1800e6: "left 1m3s", 1e12: "left 1m2s"} {
+		synctest.Test(t, func(t *testing.T) {
+			m, began := newMachine(untilInterrupted), time.Now()
+			m.Finish, m.StateBytes = func() { time.Sleep(30 * time.Second) }, func() uint64 { return stateBytes }
+			m.Recalls = []Recall{func() string {
+				return map[bool]string{true: "a game"}[time.Since(began) >= time.Minute && time.Since(began) < 5*time.Minute]
+			}}
+			m.want(t, 10*time.Minute, "trains 0s", left, "trains 5m0s", "left 10m32s")
+		})
+	}
 }

@@ -52,8 +52,8 @@ func (s Script) Run(ctx context.Context) error {
 	end := sync.OnceFunc(tether(cmd.Process, mark))
 	defer end()
 	defer context.AfterFunc(ctx, func() {
-		if errors.Is(context.Cause(ctx), errRecalled) {
-			time.AfterFunc(hurriedEnd, end)
+		if cause, is := errors.AsType[recalled](context.Cause(ctx)); is {
+			time.AfterFunc(hurriedEnd-time.Since(cause.at), end)
 		}
 	})()
 	if err := cmd.Wait(); err != nil && !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind

@@ -31,6 +31,8 @@ type Volunteer struct {
 	Peer func(ctx context.Context) error
 	// Finish, unless it is nil, comes before the trainer is interrupted. It returns once the run can do without that at no loss.
 	Finish func()
+	// StateBytes is the size of the trainer's state, or 0. It must be set if there are Recalls.
+	StateBytes func() uint64
 	// Status fails until the peer has enrolled.
 	Status func(ctx context.Context) (trainer.Status, error)
 	// Train runs the trainer until it exits, or ctx ends. It returns nil if the trainer has done its work.
@@ -173,15 +175,18 @@ func (v Volunteer) train(ctx context.Context) error {
 	training, interrupt := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer interrupt(nil)
 	defer context.AfterFunc(ctx, func() {
-		if errors.Is(context.Cause(ctx), errRecalled) {
-			defer time.AfterFunc(hurriedFinish, func() { interrupt(errRecalled) }).Stop()
+		cause := context.Cause(ctx)
+		if errors.Is(cause, errRecalled) {
+			cause = recalled{time.Now()}
+			defer time.AfterFunc(handInTime(v.StateBytes()), func() { interrupt(cause) }).Stop()
 		}
 		if v.Finish != nil {
 			v.Finish()
 		}
-		interrupt(context.Cause(ctx))
+		interrupt(cause)
 	})()
-	err := runPastHangs(training, v.Train, v.away, v.Log)
+	startedAt := time.Now()
+	err := runPastHangs(training, v.Train, func(ctx context.Context) time.Duration { return v.away(ctx, startedAt) }, v.Log)
 	if ctx.Err() != nil {
 		return nil
 	}

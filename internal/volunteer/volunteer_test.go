@@ -209,17 +209,26 @@ func TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain(t *testing.T) {
 }
 
 func TestAStagesOnlyTrainerIsStartedAgainIfItHangs(t *testing.T) {
-	testkit.KnownBug(t, "a-hung-script-is-never-restarted", "it still hangs")
 	synctest.Test(t, func(t *testing.T) {
 		m, began := newMachine(untilInterrupted), time.Now()
 		m.Status = func(context.Context) (trainer.Status, error) {
-			return trainer.Status{Joined: true, Step: 5, TrainerAwayS: time.Since(began).Seconds()}, nil
+			return trainer.Status{Joined: true, Step: 5, StateOnDisk: true, TrainerAwayS: time.Since(began).Seconds()}, nil
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 		defer cancel()
 		if testkit.Check(t, m.Run(ctx)); len(m.events) == 2 {
 			t.Error("it still hangs")
 		}
+	})
+}
+
+func TestAScriptThatNeverMakesACallIsStartedAgainAfterHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(untilInterrupted)
+		m.Status = func(context.Context) (trainer.Status, error) {
+			return trainer.Status{Joined: true, AwaitsTrainer: true}, nil
+		}
+		m.want(t, 13*time.Hour, "trains 0s", "trains 6h0m12s", "trains 12h0m4s", "left 13h0m2s")
 	})
 }
 

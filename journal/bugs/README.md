@@ -18,7 +18,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A sound peer can still be left out of a step](sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
-- [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
 - [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
 - [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
@@ -32,17 +31,14 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Some of the simulator's seeds with editions still fail](seeds-with-editions-that-still-fail.md)
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A NaN in most trainers' batches holds a step until its deadline, and aborts it](most-trainers-nans-abort-a-step.md)
-- [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
 - [In a stage of two, the guard can abort a step and blame an honest owner](an-honest-owner-is-blamed-for-an-abort.md)
 - [One replica's wrong update aborts a pipeline's step](one-wrong-update-aborts-a-pipelines-step.md)
 - [In a pipeline's stage of two, one collapsed uplink can abort a step](a-trickle-of-an-uplink-aborts-a-stage-of-two.md)
-- [An edition waits for a stage of one, though other stages have peers to spare](no-peer-moves-to-a-stage-of-one-at-a-halt.md)
 - [A straggler can get the time of a repair](a-straggler-passes-for-a-repair.md)
 - [A storm can cost a sound peer a step that had time for it](storms-drop-peers-avoidably.md)
 - [Two slow downlinks of three abort steps, and the sound peer is blamed](two-slow-downlinks-drop-the-sound-peer.md)
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
 - [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
-- [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
 - [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
 
@@ -204,6 +200,10 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [After a restart within a step, a residual can take the wrong contribution for its own](a-residual-takes-an-earlier-lifes-serial.md)
+- [A rare hidden draw could spoil a repaired microbatch](a-rare-hidden-draw-spoils-a-repair.md)
+- [A bent trainer worked if a new leader heard it first](a-new-leaders-first-voter-works.md)
+- [A probe left a module's cache half filled](a-probe-leaves-a-cache-half-filled.md)
 - [The pause for wrong weights named too late a step](a-pause-names-too-late-a-step.md)
 - [A lone replica's gradients count for 400 steps before a second machine checks its weights](a-lone-replicas-gradients-wait-for-no-sketch.md)
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
@@ -594,6 +594,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [In the sandbox, a trainer that answered late lost its reply](a-late-answer-loses-its-reply-in-the-sandbox.md)
 - [A hand-in on first weights could crash a peer that had no seat](a-seatless-hand-in-crashes-its-peer.md)
 - [An RWKV was cut, and crashed in its first microbatch](a-cut-rwkv-crashes.md)
 - [In Lightning, a list of images was declined for its channels](a-detection-batch-is-refused.md)
@@ -644,6 +645,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A hung script is never restarted](a-hung-script-is-never-restarted.md)
+- [An edition waits for a stage of one, though other stages have peers to spare](no-peer-moves-to-a-stage-of-one-at-a-halt.md)
 - [A trainer that waited for a step's result slept through a new edition](a-wait-for-a-result-outlasts-an-edition.md)
 - [A peer that was stopped stayed for as long as any key asked for one chunk](asking-keeps-a-leaver-for-ever.md)
 - [Trainers that share a busy machine starve each other](spinning-threads-starve-trainers.md)
@@ -694,6 +697,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 - [A pipeline waited for ever for a stage without peers, though it had a peer for it](empty-stage-beside-an-idle-trainer.md)
 - [A stage that has lost its peers waits for a peer of a stage that is far behind](empty-stage-waits-for-a-laggard.md)
 - [The first weights left with their maker before the first step, and the run could not begin](first-weights-leave-with-their-maker.md)
+- [A stage whose trainers were gone before the first step held the run up for ever](a-stage-without-trainers-holds-the-first-step.md)
 - [An honest trainer was called a forger of weights in float64](float64-file-is-called-forged.md)
 - [A trainer that was out of memory stayed, and lost every microbatch](full-stage-loses-every-microbatch.md)
 - [A guest could keep a round with a bound on norms open for ever](guest-norms-hang.md)
@@ -787,6 +791,11 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
+- [At true size, a stage of two waits for the archive, and step 1 aborts](a-first-step-waits-for-the-archives-states.md)
+- [A short absence leaves another stage with one worker](a-short-absence-leaves-a-stage-of-one.md)
+- [A fast joiner trails three slow members for minutes](fast-joiners-trail-three-slow-members.md)
+- [A wrong replica without microbatches was never named](a-wrong-replica-without-cells-is-not-named.md)
 - [One worker's slow downlink holds a pipeline with overlap up](a-slow-downlink-holds-a-pipeline-up.md)
 - [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
 - [A sound ledger on a slow disk was taken for damaged](a-busy-ledger-passes-for-damaged.md)

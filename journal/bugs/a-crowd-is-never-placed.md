@@ -4,7 +4,7 @@
 
 **Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
 
-**How it showed.** In `scripts/crowd`, the first plan had 39 of the 10,000 volunteers, and no second one came. After two minutes the watchdog found the leader stuck in "placing the peers", and then each successor.
+**How it showed.** In `scripts/benchmarks/crowd`, the first plan had 39 of the 10,000 volunteers, and no second one came. After two minutes the watchdog found the leader stuck in "placing the peers", and then each successor.
 
 **Cause.** Every joiner was tried in every stage, and each try priced all stages: 156 million pricings for 10,000 joiners and 125 stages. It passed only if the joiners came in small batches.
 
@@ -16,7 +16,7 @@ The crowd's judge had passed that run, as all steps of the 39 committed. It now 
 
 **Cost.** Thousands who join at once are spread evenly at first, and only then moved to where they help most.
 
-**Rerun.** `scripts/crowd 10000 125 8` on an idle machine of 32 cores, three times in turn with `394f3b0`. Every run committed all 1,000 steps and dropped nobody.
+**Rerun.** `scripts/benchmarks/crowd 10000 125 8` on an idle machine of 32 cores, three times in turn with `394f3b0`. Every run committed all 1,000 steps and dropped nobody.
 The older code seated only a part of the crowd, so its other figures are of a smaller job.
 
 | | Members in a round | Commit, median | From the leader's death to the last stage | Leader: cores | Leader: GB | Leader: Mbit/s in |

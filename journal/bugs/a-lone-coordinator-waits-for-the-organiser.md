@@ -13,3 +13,8 @@ Progress was to need only a majority of the coordinators and one peer that can b
 which is [the worse bug](lone-old-disk-carries-on.md). `TestAFolderThatAMoveHasLeftBehindWaitsForAWitness` shows that case.
 
 **What was not built.** With no reboot, [the coordinator's notes in memory](an-old-disk-is-put-under-a-running-machine.md) show that this machine has decided nothing more. They do not show that the run has not gone on from a copy on another.
+
+## A lost archive
+
+In production a roll call also waits for every archive that is not revoked, even one that has lost its disk and come back under a new key. In [a storm](../915-the-last-storms.md), `status` had stopped naming the old key two minutes before, and three coordinators then waited for it to the run's end.
+Their log names the key, and `revoke` ends the wait. So revoke a lost archive at once. `TestARollCallWaitsForALostArchiveUntilItIsRevoked` has the wait, and no test is marked for the missing warning.

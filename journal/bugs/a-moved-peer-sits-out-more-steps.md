@@ -10,4 +10,4 @@
 
 **Fix.** Its second step expects it, if it can catch up within 5 s. A state that takes longer still costs the peer as many steps as its fetch lasts, and no step waits for that.
 
-**Test.** `TestAStepThatCanDoWithoutAJoinerWaitsOnlyForAQuickMove`. In one run of `scripts/audit/run target-pipeline`, the rule held that had failed twice just before. That run failed otherwise: no kill hit a guest that had slices, so one trial showed nothing.
+**Test.** `TestAStepThatCanDoWithoutAJoinerWaitsOnlyForAQuickMove`. In one run of `scripts/checks/audit/run target-pipeline`, the rule held that had failed twice just before. That run failed otherwise: no kill hit a guest that had slices, so one trial showed nothing.

@@ -2,7 +2,7 @@
 
 **Fixed.** PROMISE
 
-**Found by** `scripts/stragglers`, on real processes.
+**Found by** `scripts/checks/stragglers`, on real processes.
 
 **How it showed.** The largest owner's downlink fell to 0.6 Mbit/s, where the deadline of 6 s needs 0.67. It kept its slices, and the round committed with everybody after 9.3 s.
 That was 1 of 100 mixed faults. Of 10 such falls alone, two rounds took 7.5 and 8.6 s, and a third dropped a sound sender.
@@ -17,6 +17,6 @@ if at the pace of the last 2 to 4 s it would miss the deadline, and others could
 **What failed.** To relieve an owner at the deadline even after a late move of slices: cuts that are found one by one then held the round again.
 
 **Tests.** `TestNoOwnerIsWaitedForPastTheDeadlineWhileFewSendersAreLeft`, `TestAnOwnerWhoseDownlinkHasFallenIsRelievedThoughOneSenderIsLeft` and `TestNoSenderIsDroppedForPartsThatWaitOnAFallenDownlink`.
-With the fix, those 10 falls and 2 more took at most 6.6 s, and dropped nobody. No round of `scripts/stragglers --faults 100` took longer, and none aborted. Nor did any of 45 with `--target`.
+With the fix, those 10 falls and 2 more took at most 6.6 s, and dropped nobody. No round of `scripts/checks/stragglers --faults 100` took longer, and none aborted. Nor did any of 45 with `--target`.
 
 **Cost.** A dip of an owner's downlink in the second half of a round costs a resend more often. A stage whose only owner's downlink has fallen waits for it up to the last call.

@@ -2,7 +2,7 @@
 
 **Fixed.** WRONG
 
-**Found by** `scripts/bad_volunteers.py`, and the simulator in `rogues --target` 610015343.
+**Found by** `scripts/checks/bad_volunteers.py`, and the simulator in `rogues --target` 610015343.
 
 **How it showed.** Noise of ten times the size was never suspended. A gradient times -10 counted for nine steps, and cost 17% of the final loss.
 

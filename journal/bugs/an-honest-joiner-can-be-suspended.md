@@ -10,6 +10,6 @@
 
 **Fix.** [A key is held against itself](../377-a-key-is-held-against-itself.md), and a newcomer against the largest gradients that were ever usual. Over 25 times those is wild, as for anybody.
 
-**Tests.** `TestAJoinerWithOtherDataCountsInFullAndIsOnlyNamed`, `TestAMemberIsNotBlamedWhenTheOthersGradientsShrink`, and `scripts/honest_volunteers.py`.
+**Tests.** `TestAJoinerWithOtherDataCountsInFullAndIsOnlyNamed`, `TestAMemberIsNotBlamedWhenTheOthersGradientsShrink`, and `scripts/checks/honest_volunteers.py`.
 
 **Cost.** [A slip from a key's first step is only named](attacks-that-look-like-honest-work.md). [A member whose data changes later](an-honest-leap-can-be-suspended.md) is another case.

@@ -8,7 +8,7 @@
 
 **Cause.** Signs and Hadamard transforms only add and subtract, so a few large values put all the rotated ones on a lattice. The small ones then decided the signs of those at zero, and nothing else.
 
-**Fix.** Between the two transforms, 64 pairs of values are [turned](../../docs/coding.md#turning-pairs), each by a fixed angle of its own. That is still a rotation, so it adds no noise, and it leaves no lattice.
+**Fix.** Between the two transforms, 64 pairs of values are [turned](../../docs/coding.md#stored-results-in-whole-bits), each by a fixed angle of its own. That is still a rotation, so it adds no noise, and it leaves no lattice.
 The squared bias over the noise, from 300,000 rotations of one block, which can show about 0.000001:
 
 | Large values | 1 bit, before | after | 4 bits, before | after | 8 bits, before | after |

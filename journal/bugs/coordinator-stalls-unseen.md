@@ -9,7 +9,7 @@
   A follower whose disk hangs was [shown as standing by](a-hung-follower-stands-by.md).
 - **A slow read** can still stop raft for a second inside etcd, [as before](../06-the-ledger.md). It costs an election at most.
 - **10,000 volunteers on a machine that was 92% busy** [once fell behind for good](../37-failover.md). The cause is still unknown.
-- **Starved coordinators** were tried at full size: `scripts/crowd 640 8 18`, with all five stopped for 490 ms of every 500 during the 40 s in which the crowd joined. The first steps committed within 15 s of the end of that, and the run was
+- **Starved coordinators** were tried at full size: `scripts/benchmarks/crowd 640 8 18`, with all five stopped for 490 ms of every 500 during the 40 s in which the crowd joined. The first steps committed within 15 s of the end of that, and the run was
   on time again within a minute, through the leader's death. All 144 steps committed, and no living peer was dropped. With 1,280 volunteers, on 32 cores whose load rose to 460, 21 of 320 did, and the lead changed 17 times.
   The machine was overloaded to the end, so that shows only that [a starved host still collapses](../18-what-the-soaks-found.md#overload).
 

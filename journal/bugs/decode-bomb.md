@@ -14,7 +14,7 @@ Of an earlier life, only its number is kept.
 
 **Tests.** outside: `TestEmptyPartsTakeLittleOfACoordinatorsMemory`; control: `TestABarredKeyLosesItsCallsAndIsToldWhy`; door: `TestTooManyPartsOrTooDeep`, `TestTheLargestHonestMessagesMeetNoLimit`.
 
-**At size.** `scripts/crowd 2500 2 8` has stages of 1,250. No message lost a field, the largest had 63 kB, and no key used half of its allowance.
+**At size.** `scripts/benchmarks/crowd 2500 2 8` has stages of 1,250. No message lost a field, the largest had 63 kB, and no key used half of its allowance.
 With these attacks, those with certificates and those with hellos all kept up for a minute against three coordinators, 101 steps committed with the right bytes, and none held over 373 MB.
 
 **Cost.** Two more passes over each message: in that crowd the leader used 1.75 cores, against 1.74 before (one run each, on a busy machine). A revoked peer dials once more to learn why it is out.

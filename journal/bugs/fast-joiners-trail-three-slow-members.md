@@ -1,6 +1,8 @@
 # A fast joiner trails three slow members for minutes
 
-**Open.** MINOR
+**Not seen since the new step.** MINOR
+
+`resting` has since had every joiner in on time in three runs of three. In the simulator they get in beside three and beside five members whose uplinks take 1 to 5 s for a result. No change is known to be the fix.
 
 **Found by** the audit's `resting`, in two runs of three.
 

@@ -4,7 +4,7 @@
 
 **Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
 
-**Added.** The story `lies`, which found [three holes](a-stranger-is-first-with-a-state.md). A hung disk now holds up saves too. `scripts/sweep` tells 90,000 fresh seeds.
+**Added.** The story `lies`, which found [three holes](a-stranger-is-first-with-a-state.md). A hung disk now holds up saves too. `scripts/checks/sweep` tells 90,000 fresh seeds.
 
 **Tightened.**
 - A story plays on after wrong weights are copied, and they must be marked as one replica's word. That found [a tie without end](an-abandoned-copy-ties-for-ever.md).

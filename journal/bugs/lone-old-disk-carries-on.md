@@ -58,7 +58,7 @@ So with one coordinator, no fix is possible that lets a run outlive a reboot una
 
 **Attacked** by somebody else: the end-to-end tests ran with two receipts and one plan kept, pruned every 0.4 s, and no sound ledger was called old. With three stages, of which one had lost a step, the run stopped, and only that result was set aside. The tests of plans, revocations and liars fail without their checks. An old disk did [deal again](old-disk-deals-again.md), and was [still listed](old-ledger-still-lists.md).
 
-**The storm** is now in the repository: `TestNothingConfirmedIsLostInAStormOfRestartsAndCuts` is its short form. With `scripts/ledger-storm 200 31`, runs of one and of three coordinators, restored or not, each went through 200 restarts,
+**The storm** is now in the repository: `TestNothingConfirmedIsLostInAStormOfRestartsAndCuts` is its short form. With `scripts/checks/ledger-storm 200 31`, runs of one and of three coordinators, restored or not, each went through 200 restarts,
 100 one-way or one-port cuts and two cuts of everybody for a minute. None of 7,233 steps had two outcomes or was lost, none of 40,642 deals was made twice, and none of 1,663 revocations was lost.
 With the mark of copies and the seed 47, on an overloaded machine, the same held for 7,502 steps, 42,312 deals and 1,823 revocations. Commits resumed within 5.6 s of a cut's end.
 

@@ -1,6 +1,6 @@
 # An edition waits for a stage of one, though other stages have peers to spare
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** [the storms](../710-the-storms-of-the-new-step.md): `overlap-noise` 71820 and 71423, and `pipeline` 71909.
 
@@ -9,4 +9,8 @@ In two of the swarms all volunteers had just come back with empty disks. In the 
 
 **Cause.** The edition needs a second computation of the last state, and [nobody is moved during its halt](../360-an-edition-begins-at-its-halt.md), but for one peer into an empty stage.
 
-**Test.** None.
+**Fix.** At a halt, a stage that could not settle its checkpoint gets a second peer from one that has three: in production any stage of one, and in a trial one whose peer is a newcomer or is disputed. The mover replays from the last settled checkpoint.
+
+**Tests.** `TestAProductionEditionBeginsThoughAStageIsDownToOneMachine`, which stood still before, and `TestOnlyInATrialDoesOnePeerSufficeAtAHaltAndOnlyAMemberOfTheLastStep`. The simulated organiser no longer calls an edition off while any stage has three.
+
+**Cost.** The halt lasts until the dead have lost their seats, and the mover has fetched a state and replayed: 31 s in each of two runs on real processes.

@@ -6,6 +6,8 @@
 
 **How it shows.** Each key has a voice, so one person can be most of a stage, and can return after a ban.
 
+**Closed for personal invites**, which are the default in production: [a person's keys share one voice](../810-one-person-one-voice.md). What follows holds for a shared one.
+
 **No fix keeps the README's run.** All its volunteers share one invite, and nothing in an enrolment tells two people from one with two keys, or a newcomer from somebody who was banned.
 One voice for each invite would leave that run with one voice. Give each person an invite with few uses, and revoke with `--and-its-invite` or `--person`.
 

@@ -11,7 +11,7 @@ Throttles that overlap do the same: the slices of one slow owner move to another
 
 `lab sim --story archive --target --seed 3303011` overran for a third reason. It has equal slices, which were given up only if the round would miss its last call.
 
-In a rough soak with seed 4127, slices moved twice for a peer that was cut from a whole site, and the round aborted. And `scripts/stragglers` showed single throttles that overran by up to 4 s.
+In a rough soak with seed 4127, slices moved twice for a peer that was cut from a whole site, and the round aborted. And `scripts/checks/stragglers` showed single throttles that overran by up to 4 s.
 
 **Fix.**
 - From half the deadline on, an owner is relieved if it holds most members' parts or results up for 2 s, the other owners do not, and they could do better.

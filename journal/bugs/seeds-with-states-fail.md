@@ -6,7 +6,7 @@
 
 | Seed | How it shows | Cause |
 | --- | --- | --- |
-| `states` 706004606, `states --heavy` 700004893 | The archive objects, the volunteers are killed, and the last step has no checkpoint. | It slipped before its last restart, and cannot replay from before that. |
+| `states` 706004606, `states --heavy` 700004893 | The archive objects, which pauses the run. Or the volunteers are killed, and the last step has no checkpoint. | It slipped before its last restart, and cannot replay from before that. |
 | `states --heavy --target` 970004130 | One slip of the archive pauses the run. | Its tie follows one of the volunteers alone, and seems to be counted as its second. Not traced further. |
 | `states` 711000068 | Ties, and no checkpoint for 49 steps, beside a forger (K73). | Each tie has the team replay and drop its saves. Not traced further. |
 | `states --heavy --target` 706005454, `lies --heavy --target` 706006714 | A stage stands still, or aborts every step (K72). | Not traced. |
@@ -21,7 +21,9 @@ and 610022117 (the judge takes a large state's interval for a small one's);
 
 With [the new step](../670-judging-the-new-step.md), no retake of 40 or more shows three that had pipelines, and `TestPipelinesThatOnceStoodStillGoOn` has them.
 In `states --target` 950002952 no microbatch counted beside a forger, and in `states` 960000652 and `overlap` 76000025 the microbatches went on past their limit. Those were the dealer's, which is gone.
-In `states --target` 706006308 a forger claimed the step of a lost result, and no rollback came in 90 s (K73). That cause was not touched, and shows again since [the placement changed](../681-placing-for-runs.md).
+In `states --target` 706006308 a forger claimed the step of a lost result, and no rollback came in 90 s (K73). That cause was not touched.
+After [the placement changed](../681-placing-for-runs.md), its retake 36 had the four sound peers out as catching up in every second step, which the forger then committed alone. That was not traced. That retake passes now, so that test has it too.
+**The first stall is still there.** On `3076dd0d`, 2 of 400 retakes stood still, and in 240, which was read, the forger had claimed the lost step. That is too rare for a marked test, which any change of the protocol would move.
 
 Two more were traced at their old commits:
 
@@ -30,4 +32,6 @@ Two more were traced at their old commits:
 
 The table's seeds replay on `009f696a`, and have [since moved](../520-one-core-for-the-peer.md#seeds). No retake that was tried shows 970004130, so it has no test. `custody --target` 960005518 was [the judge's error](../604-reading-the-changed-tests.md#the-archive-that-seemed-to-delete-a-state), which is mended.
 
-**Tests.** `TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep`, `TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn` and each case of `TestOtherSeedsWithStates` are expected to fail.
+**Tests.** Both of `TestAnArchiveThatCannotReplayItsMishap…` and each case of `TestOtherSeedsWithStates` are expected to fail. Of 400 retakes of 706004606 on `3076dd0d`, 9 paused, and 20 ended without their last step.
+
+[A later sweep](../925-why-the-conductor-stays-large.md#the-sweep) lists nine more seeds, of several stories.

@@ -18,7 +18,7 @@
 | `archive` 3302718 `--target --heavy` | A newcomer fetched its state until the deadline. It is still left out, but is now told why. | `TestANewcomerThatFetchesItsStateUntilTheDeadlineIsSaidToBeCatchingUp` |
 | `disks` 31192 `--target` | The only owner's downlink was divided among three stages, and a sender was blamed for its small share. | `TestNoMemberIsDroppedForTheShareOfADownlinkThatAnotherStageHas` |
 | `training` 5100203 | A peer was presumed gone, heard again, and out to catch up. The receipt still called it silent. | `TestAReceiptDoesNotCallAPeerSilentThatWasOnlyPresumedGone` |
-| `scripts/stragglers` | A sender's last parts waited behind [an owner's own download](a-slow-owner-is-kept-past-the-deadline.md), on a downlink that had fallen. | `TestNoSenderIsDroppedForPartsThatWaitOnAFallenDownlink` |
+| `scripts/checks/stragglers` | A sender's last parts waited behind [an owner's own download](a-slow-owner-is-kept-past-the-deadline.md), on a downlink that had fallen. | `TestNoSenderIsDroppedForPartsThatWaitOnAFallenDownlink` |
 | A helper at 0.1 Mbit/s | It passed for cut off or dead before the owners had heard of its weight of 0. | `TestAWeightOfZeroCountsThoughItsPeerIsLostBeforeAnyOwnerHasHeardOfIt`, `TestAPeerWhoseWeightWasZeroIsAwaitedThoughItSeemsCutOff` |
 
 Each seed passed once the fixes were put into the code on which it had failed. `archive` 5415 was the simulator's fault: with a target a hand-in counts from the trainer's call, as it now does there too.

@@ -2,7 +2,7 @@
 
 **Fixed.** WRONG
 
-**Found by** `scripts/bad_volunteers.py attacks --peers 6 --stages 2 --steps 300`, with the default sharing.
+**Found by** `scripts/checks/bad_volunteers.py attacks --peers 6 --stages 2 --steps 300`, with the default sharing.
 
 **How it showed.** A gradient times -10 was never suspended, and the run ended at a loss of 4.50 in place of 2.43.
 

@@ -2,7 +2,7 @@
 
 **Fixed.** TEST
 
-**Found by** the check of the promises: `scripts/audit/run --seed 77121 guests-apart`, once.
+**Found by** the check of the promises: `scripts/checks/audit/run --seed 77121 guests-apart`, once.
 
 **How it showed.** Fourteen steps of a lagging stage went without a sound peer, which their receipts list as having left.
 

@@ -16,4 +16,4 @@ With neither, the three swarms aborted a step again.
 
 **Tests.** `TestTheDeadOfEarlierStepsAbortNoLaterOne`, `TestANewVoterReplacesOneThatIsSilentAndNoOther`, `TestSilenceAloneEndsAVoteOnlyAtAnAbort`, `TestANewcomerStandsInForNoVoter`.
 
-**Cost.** One step aborts at its deadline if over half of the voters fall silent within eight steps and are not replaced, or are replaced all at once, as in a run that is restored with new volunteers.
+**Cost.** One step aborts, [after 30 s](../801-waits-that-end.md#voters-that-have-gone-silent), if over half of the voters fall silent within eight steps and are not replaced, or are replaced all at once.

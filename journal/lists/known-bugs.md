@@ -88,7 +88,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K82 | fixed | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) |  |
 | K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | `TestSmallDisksGoOnWhileATrainerWithoutAStateIsAway` |
 | K84 | partly fixed | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | `TestAPipelineBeginsThoughTheMakerOfItsFirstWeightsIsGone` |
-| K85 | partly fixed | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | `TestAStagesOnlyTrainerIsStartedAgainIfItHangs` |
+| K85 | fixed | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) |  |
 | K86 | fixed | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) |  |
 | K87 | refuted | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | |
 | K88 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | `TestTwoSlowSendersCostNoSoundOwnerItsSlices` |
@@ -128,17 +128,14 @@ The proofs and later finds that are not fixed.
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |
-| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState`, `TestNoEditionMustBeCalledOff` |
+| [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestNoEditionMustBeCalledOff` |
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
-| [A fast joiner trails three slow members for minutes](../bugs/fast-joiners-trail-three-slow-members.md) | no test |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [Once, a stage of four founders had only three](../bugs/a-founder-is-not-placed.md) | no test |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
-| [A disk that is full for a moment can abort a step](../bugs/a-briefly-full-disk-aborts-a-step.md) | `TestADiskThatIsFullForAMomentAbortsNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [In a stage of two, the guard can abort a step and blame an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md) | no test |
 | [One replica's wrong update aborts a pipeline's step](../bugs/one-wrong-update-aborts-a-pipelines-step.md) | no test |
 | [In a pipeline's stage of two, one collapsed uplink can abort a step](../bugs/a-trickle-of-an-uplink-aborts-a-stage-of-two.md) | no test |
-| [An edition waits for a stage of one, though other stages have peers to spare](../bugs/no-peer-moves-to-a-stage-of-one-at-a-halt.md) | no test |
 | [Two failures on an overloaded machine are not traced](../bugs/two-failures-under-load-are-not-traced.md) | no test |

@@ -6,6 +6,10 @@ Models that had not written the code made these checks, on real processes. *D* i
 
 | Promises | Commit | Check | Result |
 | --- | --- | --- | --- |
+| P1 to P4, P7 to P11, P18, P19, P22, P23, P27, P30, P35, P36, P38, P40 to P42, P45, P50 to P52, P55 to P58, P60, P62, P64, P69, P71, P83, P90, P97, P116, P125, P129, P130, P148, P170, P171, P173, P174, P181 to P185 | 3053e163 | [All 13 modes for ten minutes](../915-the-last-storms.md), after 49 swarms with 13,612 pipeline steps | Held, in the part that was tried |
+| P5, P6, P12, P33, P43, P44 | 3076dd0d to 3053e163 | Those storms | **Broken.** On the last commit, 35 of 7,981 rounds passed the deadline by over 2 s, one run waited for a lost archive, and one volunteer aborted steps in stages of two. |
+| P1 to P4, P7 to P10, P18, P19, P22, P27, P35, P36, P38, P41, P42, P45, P50 to P52, P57, P69, P71, P130, P148, P170, P171, P173, P174 | 511e8d91 to 14a8054b | [21 swarms, with 1,731 pipeline steps and 197 repairs](../830-the-storms-of-the-repairs.md) | Held |
+| P5, P6, P12, P64 | 511e8d91 to 14a8054b | Those storms | **Broken** in stages of two, by a collapsed uplink and by [a move](../bugs/a-short-absence-leaves-a-stage-of-one.md). 17 of 5,985 rounds passed the deadline by over 2 s. |
 | P1 to P4, P7 to P10, P18, P19, P22, P27, P35, P36, P38, P41, P42, P45, P50 to P52, P69, P71, P130, P170, P171, P173, P174 | 6e25611d to d777d15c | [87 swarms, with 12,435 steps of the new pipeline](../710-the-storms-of-the-new-step.md) | Held |
 | P5, P6, P12, P33, P57 | 6e25611d to d777d15c | Those storms | **Broken** by a wrong update, a collapsed uplink, editions, and a faulty lone member, whose pause named too late a step ([since mended](../623-steps-on-wrong-weights.md#every-step-of-a-replay)) |
 | P1 to P4, P7, P8, P10, P11, P18, P19, P22, P23, P27, P30, P35, P36, P38, P41 to P43, P45, P50 to P53, P55, P58, P60, P62, P64, P65, P69, P71, P83, P97, P116, P125, P129, P130, P148, P170 to P172, P174, P175 | 4ebe47b5 to 3d87610c | [32 swarms in 13 modes](../601-the-storms-of-protocol-10.md), with 2,997 faults, 8,748 averages recomputed, 1,268 pipeline steps and 706 exports; trials of old images and of the guard | Held, but for the next two rows |
@@ -68,9 +72,8 @@ These checks tried no other promise.
 
 ## The list
 
-It is what the brief and the documents of `15125bd6` claim. A source is `[file: section]`.
-The new rules have since changed P27, P30, P42, P43, P56, P60, P63, P65, P77 to P81, P130, P152 and P157: the manual has today's wording.
-Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
+It is what the brief and the documents of release 0.3.0 claim. A source is `[file: section]`, and the [fine print](fine-print.md) has the thresholds that the manual leaves out.
+A promise keeps its number when its wording changes, so the rows above are of the wording at their commits.
 
 ### The brief
 
@@ -101,34 +104,34 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 - P22. Every round ends within 1.5 *D* + 5 s of its first hand-in (in a pipeline, once the microbatches are over), not counting time without a leader; *D* defaults to 2 minutes. [promises: 3; init -h]
 - P23. A late peer is dropped and told why, and only its own hand-in or upload makes it late. [promises: 3]
 - P24. Once every contribution is on two machines, no single death, cut or slow link changes the result. [promises: 3]
-- P25. A key whose early hand-in aborted a step waits for another's, or for two deadlines, doubling each time. [promises: 3]
+- P25. A key whose early hand-in aborted a step waits for another's, or for two deadlines, doubling each time. [fine print: The promises]
 - P26. A joiner gets in, or is told which deadline would do. [promises: 3]
-- P27. A result is on three members' disks, or all that remain and have room, before any trainer sees it. [promises: Under all four]
+- P27. A result is on three disks before any trainer sees it, or else on those of all who can keep it by the deadline, and on the archive's. [promises: Under all four]
 - P28. A peer that missed a commit gets the same bytes, or a later checkpoint, from any reachable holder. [promises: Under all four]
-- P29. Of plain averages, every peer keeps 2 and three keep 96 (1,000 for an `unconfirmed` member), within 2 GiB and a quarter of `--disk-mb`. [promises: Under all four]
-- P30. A step needs half its stage's weight or contributors, and leaves out norms over 1,000 and weights over 100,000 times the median. [protocol: Who counts]
+- P29. Of plain averages, every peer keeps 2 and three keep 96, within 2 GiB and a quarter of `--disk-mb`. [promises: Under all four]
+- P30. A step needs half of its stage's voters, or of a pipeline's microbatches, and leaves out norms over 1,000 and weights over 100,000 times the median. [protocol: Who counts]
 - P31. A round waits at most 3 s for a silent peer (8 s if others hear it), and 5.5 s for a fallen link that is not recovering. [protocol: Waits]
 - P32. Others take a dead or slow owner's slices within the round, and transfers outlive the leader. [protocol: When something fails]
-- P33. A step waits endlessly only if paused, unbegun, without a majority of coordinators, or without a way to its state. [protocol: Waits]
+- P33. A step waits endlessly only if paused, without a majority of coordinators, or with a stage that has no trainer, no way to its state or no second disk. [protocol: Waits]
 - P34. Averages are lossless by default; coded ones are unbiased and the same bytes for all. [planning: Fewer bits]
-- P35. With `--noise`, a round over the error bound is refined before it commits; 0.05 takes about 3 bits a value. [protocol, planning: Fewer bits]
-- P36. With `--target`, each member sends the 1 to 8 or 32 bits that fit 90% of that time, and the result has at least 4. [protocol: Fewer bits]
-- P37. 640 peers average 50 MB in 1.09 times the floor, and gloo takes 1.8 to 4.2 times as long on unequal links. [README: Measured]
+- P35. With `--noise`, a round over the error bound is refined before it commits; 0.05 takes about 3 bits a value. [protocol: How fast to send; planning: Fewer bits]
+- P36. With `--target`, each member sends the bits that fit that time, and at least one a value. The result has at least 4. [planning: Fewer bits; fine print]
+- P37. The figures for plain averaging, against the links' floor, gloo and hivemind. [README: Measured; benchmarks]
 
 ### Plans and pipelines
 
 - P38. A receipt is stored only under its step's plan, with that plan's members; peers refuse older plans, and a coordinator lacking the plan decides nothing. [promises: 4]
-- P39. Peers move only to mend an unsafe stage or gain 3% of a step, and a silent one keeps its seat for 30 s. [protocol: Placement]
+- P39. Peers move only to mend an unsafe stage or gain 3% of a step. The plan is rebuilt once 5% have gone, and a silent peer keeps its place for 30 s, or in a pipeline for 8. [protocol: Placement]
 - P40. A peer whose link costs more than its GPU brings rests, and wakes if fewer than three work in its stage. [protocol: Placement]
 - P41. In a pipeline, every stage applies a step or none does. [promises: 1]
-- P42. The gradient is a single process's, unless a peer dies or is left out; receipts count `lost_microbatches`. [pipeline]
-- P43. A silent peer's microbatches are dealt again, after dealing only if a stage would lack over 15%, and none counts twice. [protocol: Microbatches]
-- P44. Stuck microbatches hold a step for one to about ten deadlines. [protocol: Microbatches]
-- P45. With overlap, at most two steps are open, an abort voids both, and states stay the same everywhere. [protocol: Microbatches; pipeline: Overlap]
+- P42. The gradient is a single process's on the step's microbatches. All stages count the same ones, each once, and at least half of the batch; receipts count `lost_microbatches`. [promises: 1; pipeline]
+- P43. Others of its stage compute the microbatches of a worker that dies, restarts, freezes, is refused or is far too slow. A step aborts only if repair cannot help. [protocol: Microbatches]
+- P44. A step that gets no further aborts after *D*, 20 s or three times its forecast, and after 10 *D* while parcels arrive. [protocol: Microbatches]
+- P45. With overlap, at most two steps are open, each on the state of one or two steps before. An abort voids both, and states stay the same everywhere. [protocol: Microbatches; pipeline: Overlap]
 - P46. `cut` divides Llama, GPT-2, Gemma 2, Bloom and Mixtral, keeps tied heads tied, and refuses layers that share or change weights. [pipeline: Cutting a model]
 - P47. `bfloat16`, `int8` and `compact` shrink activations to about a half, quarter and seventh, the last two unbiased, and masks travel exactly. [pipeline: Coding activations]
-- P48. `plan` prints step time, tokens a second, days, monthly GB and the best remedy, aiming at 15% accuracy. [planning; benchmarks: The real job]
-- P49. At 1.3B proportions, 160 volunteers' median step takes 13.4 to 16.0 s, and 640's 12.8 s. [benchmarks: The real job]
+- P48. `plan` prints a step's time, tokens a second, monthly traffic, who would rest, and what would help most. [planning]
+- P49. The figures for 640 volunteers at the proportions of 1.3B parameters. [README: Measured; benchmarks]
 
 ### States and checkpoints
 
@@ -136,20 +139,20 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 - P51. A pipeline's checkpoint has all stages at one step. [checkpoints: invariant 2]
 - P52. A checkpoint needs two agreeing computations, and files synced on three machines, or all that take them in time. [checkpoints: invariant 3]
 - P53. A dead or mute author is replaced, and of two that disagree neither wins. [checkpoints: invariants 4, 6]
-- P54. A lone member's checkpoint permits no deletion until 96 steps alone, or 384 steps or 8 GiB without a settled one. [checkpoints: invariant 5, What a checkpoint rests on]
+- P54. What one machine has computed permits no deletion: never in production, and in a trial until 96 steps. After 384 steps or 8 GiB with none settled, a production run waits. [checkpoints: What a checkpoint rests on]
 - P55. Only bytes that a checkpoint names are loaded or exported, except a volunteer's own saves at restart. [checkpoints: invariant 7]
 - P56. Three custodians, replaced after a death, keep the last two settled checkpoints and every result since the older. [checkpoints: invariant 8]
 - P57. With sketches and a sound replica, no gradient from wrong weights counts, an unlike replica replays, and neither side wins a tie. [promises: Under all four; checkpoints: invariant 9]
 - P58. Only the organiser gives committed steps up, and their files are set aside, never deleted or served. [checkpoints: invariant 10; promises: Under all four]
-- P59. Every 16th step (4th to 256th, by size) has a checkpoint, as does the last before a pause or end. [checkpoints: When one is made]
-- P60. A stopping peer stays while its files are needed, or until nobody has asked for a minute. [checkpoints: When one is made]
+- P59. Every 16th step (4th to 256th, by size) has a checkpoint, as does the last before a pause or end. [checkpoints]
+- P60. A volunteer deletes or leaves only once it sees a synced way to the same step or a later one, or else says to keep its folder. [checkpoints: When a copy may go]
 - P61. A damaged file or full disk gives no wrong answer. [promises: Under all four]
-- P62. All that `status` says the archive has is synced and outlasts every volunteer, and new volunteers go on from it. [promises: The archive; operating: Go back]
-- P63. The archive copies a step of one or two members before the commit, if it can in time. [promises: The archive]
+- P62. All that `status` says the archive has is synced and outlasts every volunteer, and new volunteers go on from it. [promises: The archive; archive]
+- P63. The archive copies a step with fewer than three disks before the commit, and such a stage waits for it until it says goodbye or is revoked. [promises: The archive]
 - P64. An ended run's last step is in the archive, with the script even if every volunteer is killed. [promises: The archive]
-- P65. A returning archive recomputes what it missed and pauses the run on a difference; beyond 1,000 steps or 2 GiB it trusts volunteers, and says so. [operating: Keep an archive]
-- P66. The archive sets damaged files aside, refetches them and warns. [operating: Keep an archive]
-- P67. An archive needs 8 states and 128 averages a stage, plus history within half the disk's room or `--history-gb`. [operating: Keep an archive]
+- P65. A returning archive recomputes what it missed and pauses the run on a difference; beyond 1,000 steps or 2 GiB it exports nothing newer without `--trust-step`. [archive: While it is away]
+- P66. The archive sets a damaged file aside, says so, and never deletes it. [promises: The archive]
+- P67. An archive needs 10 states and 128 averages a stage, plus history within `--history-gb`. [archive: Keep an archive]
 
 ### Ledger and coordinators
 
@@ -159,20 +162,20 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 - P71. No receipt is lost, within 4,096 a stage and 256 MB; those since the last two checkpoints stay, within those bytes. [promises: Under all four]
 - P72. If a peer has seen more than the ledger, the run stops with `The ledger is out of date`. [recovery: An old ledger]
 - P73. A waiting coordinator logs why, and a full disk costs only time. [recovery: top, A damaged disk]
-- P74. A coordinator is replaced from an empty folder, at its address or, with `retire`, a new one. [recovery: Replace a coordinator]
+- P74. A coordinator is replaced from an empty folder, at its address or, with `resize --without`, a new one. [recovery: Replace a coordinator]
 - P75. A coordinator needs 2 GB of disk, and 2 cores, 1 GB and 12 Mbit/s for 640 volunteers, or 12, 8 and 260 for 10,000. [operating]
 - P76. A coordinator relays at most `--relay-mbit`, by default 200. [operating: Volunteers behind NAT]
 
 ### Guard and security
 
-- P77. A gradient over 5 times the usual size loses weight, and 3 to 10 in a row suspend its peer. [guard: The rules]
-- P78. Three false weights (20 times the usual, or 4 times its microbatches), wild activations (5 times) or false averages in a row suspend. [guard: The rules]
-- P79. An agreement that stays below 0 cuts weight to a sixteenth, and suspends after 48 steps. [guard: The rules]
-- P80. A first alarm changes nothing unless 5 times beyond its limit, and a newcomer has at most 20 times the heaviest veteran's weight for 8 steps. [guard: The rules]
-- P81. `status` names suspects with reasons, receipts show `claimed_weight`, and suspensions outlast restarts until `reinstate` or `--guard off`. [guard; set -h]
-- P82. One key cannot have an honest peer suspended. [threat-model: What a malicious member can still do]
+- P77. A gradient counts with its whole weight or not at all. One that leaps 5 times raises an alarm, one of 25 times is left out, and 3 to 10 alarms in a row suspend its peer. [guard: The rules]
+- P78. False weights, wild activations and false averages raise alarms too, and a false slice is computed again. [guard: The rules]
+- P79. A peer whose gradients keep pointing against the others', or are zeros, is named, and counts until it is revoked. [guard: What is left to you]
+- P80. A peer is not suspended while one other could have caused its alarms. [guard: The rules]
+- P81. `status` names suspects, and suspensions outlast restarts until `reinstate` or `--guard off`. [guard; set -h]
+- P82. It takes half of a stage's votes to have an honest peer suspended. [threat-model: What a malicious member can still do]
 - P83. `revoke` expels a peer within seconds and for good, and `--person` all that person's machines and invites. [revoke -h]
-- P84. An invite enrols for a week and 50,000 uses by default. [invite -h]
+- P84. An invite enrols up to 50,000 machines and does not expire, unless `--uses` or `--expires` says so. [invite -h; operating: Invite volunteers]
 - P85. Every connection is TLS 1.3 with keys at both ends, and the local socket admits only its user and root. [threat-model: Who holds what]
 - P86. Strangers, revoked keys, spent invites, members' organiser calls, unsigned code, and forged, replayed or oversized messages are refused. [threat-model: What is refused]
 - P87. NaNs, values over `--max-weight` or `--max-norm`, and first weights unlike `init --weights` are refused. [threat-model: What is refused]
@@ -185,11 +188,11 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 - P91. `pip install ".[torch]"` on Python 3.11 or later brings the package and command, fetching Go if needed. [pytorch]
 - P92. Four changed lines put a PyTorch loop on a swarm. [README: A real model]
 - P93. `step` returns the receipt, or `None` if left out or aborted, and the model is then current, also after a restart. [pytorch: Data-parallel]
-- P94. Hand-set rates, moving persistent buffers, sparse or complex parameters are declined, and a NaN gradient is left out. [pytorch: Data-parallel]
-- P95. Volunteers may differ in torch release, fused kernels, autocast, TF32, `torch.compile` and activation checkpointing. [pytorch: Data-parallel]
+- P94. Hand-set rates, moving persistent buffers, sparse or complex parameters are refused. [pytorch: Only the average may change the weights]
+- P95. Volunteers may differ in torch release, fused kernels, autocast, TF32, `torch.compile` and activation checkpointing. [pytorch: Only the average may change the weights]
 - P96. The 13 listed optimizers and 15 schedulers train, and what cannot work is declined at the wrapping, with the reason. [pytorch: Optimizers and schedulers]
 - P97. `Sampler` repeats no sample within an epoch, and `deal` gives numbers that are one peer's alone. [pytorch: Data]
-- P98. Each update is made twice, any outside change reloads the run's state, and the third in a row is an error. [pytorch: What keeps the replicas one model]
+- P98. Each update is made twice, and any outside change reloads the run's state. [pytorch: Only the average may change the weights]
 - P99. A trainer with another recipe gets `WrongRecipe`, naming the difference. [pytorch: The recipe]
 - P100. Everybody loads the same first weights, from the first trainer or `init --weights`, which also serves LoRA. [pytorch: The first weights]
 - P101. `average` returns arrays, tensors, lists or dicts of float32, bfloat16 or float16 in their own types and devices, with `counted`. [pytorch: Only averaging]
@@ -203,50 +206,50 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 ### Ready trainer
 
 - P108. The README's commands train SmolLM2-135M in two stages, and about two minutes later `from_pretrained` loads the export. [README: A real model]
-- P109. `shard` packs text or `.jsonl`, also gzipped, holding 256 samples out; `check` reads every shard; `evaluate` gives the held-out loss. [trainer]
+- P109. `shard` packs text, JSON lines, Parquet, CSV and TSV, also compressed, holds 256 samples out, and resumes; `check` reads every shard; `evaluate` gives the held-out loss. [trainer]
 - P110. Settings have the listed defaults, and volunteers read only the model's configuration. [trainer: Settings]
 - P111. A trainer fetches only its own samples, keeps none on disk, and ends on a damaged one, naming the shard. [trainer: Shards]
 - P112. With `data_sha256`, other data is refused. [trainer: Settings]
-- P113. Publishing again changes settings, except the model, `stages`, and a pipeline's `rows`, `microbatches` or longer samples. [trainer: In mid-run]
+- P113. Publishing again changes the ready trainer's settings, but for those that the guide lists as fixed. [trainer: In mid-run; public-run: 3]
 
 ### Publishing and volunteering
 
 - P114. `publish` pins packages by hash and signs them with the command and files, up to 4 MB packed, 64 MB unpacked and 2,000 files. [publishing]
 - P115. It leaves out hidden, ignored and credential files, and refuses links, run secrets, private keys, URL passwords, and Hugging Face, GitHub or AWS tokens. [publishing]
 - P116. Volunteers and the archive follow a new edition by themselves from a checkpoint, keeping the optimizer's state, and `set --edition` goes back. [publishing: Changing it]
-- P117. Tensors, the optimizer's class and groups, and `fixed.` settings cannot change. [publishing: Changing it]
+- P117. Tensors, the optimizer's class and groups, a pipeline's overlap and `fixed.` settings cannot change. [publishing: Changing it]
 - P118. An archive keeps the step before each of the last three changes, disk permitting. [publishing: Changing it]
 - P119. `volunteer INVITE` checks the code's signature, shows its author, asks once, and trains until the end. [volunteering]
 - P120. `--hours` and `--up-limit-mbit` are kept, and `--give-way` takes 15% of a contested line, not 55%. [volunteering]
-- P121. `--monthly-gb` counts both directions across restarts, leaves with about 5% left, and cuts all traffic at 98%. [volunteering: A monthly cap]
-- P122. `doctor` checks port, link, disk and settings, and exits 1 if the machine could not take part. [volunteering: The doctor]
+- P121. `--monthly-gb` counts both directions, leaves with about 5% left, and returns next month. [volunteering]
+- P122. `doctor` checks GPU, port, link and disk, estimates a month's traffic, and says whether the machine would work or rest. [volunteering: The doctor]
 - P123. Each NVIDIA GPU gets a trainer, with one upload a machine, and a container's trainer can use an outside peer. [volunteering: GPUs]
 - P124. Any network will do, behind NAT or `HTTPS_PROXY`. [volunteering: Networks]
-- P125. A peer takes about 1 GB, one core (five in bursts), and about four states plus recent averages, within `--disk-mb`. [volunteering: Memory and disk]
+- P125. A peer aims at 1 GB and one core (nine in bursts). Its folder has four to seven states and up to 48 averages, within `--disk-mb`. [volunteering: Memory and disk]
 - P126. A failed script restarts after 1 s, doubling to 5 minutes, and an interrupted one is killed after 30 s. [volunteering: When it stops and starts]
 - P127. `volunteer` exits 0 when the script does or the run stops, and 1 if refused. [volunteering: When it stops and starts]
 
 ### Operator's tools
 
-- P128. The first run's commands print an average of 2. [first-run: 4]
+- P128. The first run's commands print an average of 2. [first-run]
 - P129. `pause`, `resume`, `stop` and `set` hold from one printed step, in every stage and replay. [operating: Pause, stop and change a run; promises: Under all four]
-- P130. `export` needs only the archive's folder, checks every byte or fails, and warns of later, abandoned or damaged steps. [operating: Export the model]
-- P131. `--export-every` keeps the last three exports, and retries a failed `--evaluate` or `--publish`. [operating: On a schedule]
-- P132. `rewind` and `rollback` change nothing without `--yes`, and volunteers follow by themselves. [operating: Go back]
-- P133. A rollback changes no receipt, covers a whole pipeline, and repeats no lost step's data. [promises: The archive]
+- P130. `export` checks every byte, and gives the newest model or an error that says why not. [archive: Export the model]
+- P131. `--export-every` keeps the last three exports, and retries a failed `--evaluate` or `--publish`. [archive: On a schedule]
+- P132. `rewind` and `rollback` change nothing without `--yes`, and volunteers follow by themselves. [recovery: Go back]
+- P133. A rollback changes no receipt, covers a whole pipeline, and repeats no lost step's data. [promises: Under all four]
 - P134. A successful backup has been read back, and an archive keeps its weights, unless `--best-effort`. [promises: The archive]
-- P135. `restore` forgets later steps, whose holders get `lost_history`, and `--trial` leaves the live run alone. [recovery: Restore, After lost steps]
-- P136. `scripts/demo` and `scripts/test` need no root. [README: Two commands]
+- P135. `restore` without `--recover` forgets later steps, whose holders get `lost_history`, and `--trial` leaves the live run alone. [recovery: Restore, After lost steps]
+- P136. `scripts/demo` and `scripts/test` work with Go, Python and a C compiler. [README]
 - P137. `lab run` exits 0 only if every round committed and no promise broke, and a simulator seed replays exactly. [lab: top, The simulator]
 
 ### Upgrades
 
-- P138. Within a protocol version, rounds go on while coordinators upgrade singly, and volunteers restart when they like. [operating: Upgrade]
-- P139. A peer older than protocol 8 or `--least-version` exits and says so. [protocol; set -h]
+- P138. Training goes on while coordinators upgrade singly, also to the next protocol, and volunteers restart when they like. [operating: Upgrade]
+- P139. A peer that is too old for the run's protocol or `--least-version` exits and says so. [operating: Upgrade; set -h]
 - P140. Older folders and backups need no conversion, upgrading coordinators, archive, then peers. [CHANGELOG: Upgrading]
 - P141. The archive's newest model, or else the volunteers' states, becomes the first checkpoint. [CHANGELOG: Upgrading]
 - P142. Older runs keep their tensors' names and step counts. [CHANGELOG: Upgrading]
-- P143. The 13 listed bugs that lost data or gave wrong results are fixed. [CHANGELOG: Fixed]
+- P143. The listed bugs that lost data or gave wrong results are fixed. [CHANGELOG]
 
 ### Watching
 
@@ -261,19 +264,19 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 
 ### Further figures and limits
 
-- P152. Rounds: a slow download drops a member only if fewer than three could otherwise keep the result. [promises: 3]
+- P152. Rounds: a slow download or a full disk drops nobody. [promises: 3]
 - P153. Rounds: a retry needs no second upload to a live owner, and a broken connection resumes. [protocol: A round, When something fails]
 - P154. Rounds: once an upload cannot make the deadline, later steps do not wait for that member until its link recovers. [protocol: When something fails]
-- P155. Rounds: for normal values, 1, 2, 3 and 4 whole bits give errors of 0.567, 0.131, 0.0348 and 0.00927. [coding: The error]
-- P156. Rounds: a lone member's parts lose nothing under `--target`, and `status` names a target that can be met. [protocol: Fewer bits]
-- P157. Pipelines: a step aborts if stages count differently though nobody was lost, or if a diverged replica did microbatches. [protocol: Microbatches; local-api: Sketches]
+- P155. Rounds: for normal values, rates of 1, 2, 3 and 4 give errors of 0.655, 0.102, 0.0236 and 0.00585. [coding: The error]
+- P156. Rounds: a lone member's parts lose nothing under `--target`, and `status` names a target that can be met. [fine print]
+- P157. Pipelines: a step aborts if its stages' weights differ, or if a diverged replica did microbatches. [protocol: Microbatches]
 - P158. Pipelines: `microbatch` plus `microbatches_before` is unique in the run, and `held_out` microbatches are only evaluated. [local-api: Microbatches; pipeline]
 - P159. Pipelines: a coded output keeps to its `error`, from 0.00001 to 0.1. [local-api: Coded outputs]
 - P160. Pipelines: a machine gets no microbatches of a stage that exceeds its smallest GPU or `--stage-memory-mb`. [volunteering: GPUs]
-- P161. States: a joiner beside a lone member replays at most 112 steps. [checkpoints: Limits]
-- P162. Coordinators: a leader of 2,560 took 2.8 cores and 1.1 GB, and one of 10,000 that move no vectors 6 cores and 2.8 GB. [benchmarks: Scale]
-- P163. Coordinators: nine power cuts of virtual machines lost none of 5,427 commits and 885 checkpoint files. [audit: A power-cut test]
-- P164. Guard: with bad peers the final loss stayed within 0.9%, and no honest peer was suspended in 103,000 member-steps. [benchmarks: The guard]
+- P161. States: a joiner beside a lone member replays at most 400 steps. [checkpoints: Limits]
+- P162. Coordinators: the figures for thousands of volunteers. [operating; benchmarks]
+- P163. Coordinators: power cuts of virtual machines lose no commit and no checkpoint. [audit: A power-cut test]
+- P164. Guard: the figures for bad and honest peers. [benchmarks: The guard]
 - P165. Client: `steps` counts only committed updates, and a parameter that no member used gets none. [pytorch: Data-parallel]
 - P166. Client: `step` waits only for a copy when saving, and one of the last trainers waits at exit until the archive has the last step. [pytorch: Saving, When something goes wrong]
 - P167. Client: a recipe may have 50,000 tensors and 1 MiB compressed, and a run 100,000 tensors and 32 datasets. [local-api: The recipe, Requests]
@@ -284,7 +287,7 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 
 - P170. In production a result is on two disks before it commits, and the receipt names them. [promises: Under all four]
 - P171. In production two machines have computed each settled checkpoint, and each export that names no `--step`. [promises: The archive; checkpoints: invariant 5]
-- P172. In production, coordinators that cannot prove their disks wait for every archive, so no step that one has seen is decided again. [CHANGELOG: Upgrading]
+- P172. In production, coordinators that cannot prove their disks wait for every archive, so no step that one has seen is decided again. [recovery: When coordinators wait]
 - P173. A reply lists as `counted` the names of the peer's inputs that are in the average, or says `unnamed`. [local-api: Requests]
 - P174. A trainer gets sealed copies in memory, unless it says that it checks the sums. [local-api: Checking files]
 - P175. The guard names zeros, a doubled weight and a flipped sign, and pauses a run whose loss keeps rising beside a suspect. [guard: What is left to you]
@@ -293,99 +296,56 @@ Release 0.3.0 adds P170 and the later ones, and changes P36, P54, P84 and P161.
 - P178. The two checkpoints with the lowest loss stay. [checkpoints: When a copy may go]
 - P179. A resumed stream repeats and skips no sample, or is refused. [frameworks: Iterable datasets]
 - P180. In production, code is signed by a key of its own. [publishing: The key that signs it]
+- P181. A counted backward pass has the gradient that was made for its very output, or with `repeatable` for one near it. A task with `repeat`, and a sum that was refused, leave no mark. [pipeline; local-api: Microbatches]
+- P182. A pipeline member's values are its contributions, folded in the receipt's order. [coding: What a receipt fixes]
+- P183. The peer touches no room of shared memory that it has given back. A spoilt or lost parcel on disk costs only passes. [local-api: Shared memory; volunteering: Memory and disk]
+- P184. A trainer whose gradient of the common input is unlike that of a larger or older group does not work, whoever leads. [guard: The rules]
+- P185. All machines of a personal invite share one vote, one credit and one ban. [operating: Invite volunteers]
+- P186. `recover` takes back from the peers the receipts, settings, checkpoints and bans that an old ledger lacks. [recovery: An old ledger]
+- P187. Training goes on through `resize`. [operating: Change the number of coordinators]
+- P188. Published code cannot open the volunteer's other files or the peer's key, or signal other programs. [volunteering: The sandbox]
+- P189. `pause` frees the GPU within five seconds, others finish the step, and the machine catches up at `resume`. [volunteering: Taking it back]
+- P190. The organiser is told only what the manual lists, and the public page has no addresses, errors or suspects. [volunteering: What the organiser is told; watching: The public page]
+- P191. The history has every committed step's loss, batch, rate and norm. [watching: The history]
+- P192. With short vectors, a trainer holds back only parts of gradients that counted. [promises: 4; slow-lines: Short vectors]
+- P193. The guide's commands lead from nothing to an export. [public-run]
 
 ### What the documents assume
 
-From [promises: What all of them assume], unless marked.
+From [promises: What all of them assume].
 
 - A1. Coordinators are trusted, and members do not lie.
-- A2. At most one coordinator has a bad disk at a time; a lone one depends on its disk.
-- A3. A lone member's hardware does not repeat an error, and errors within the sketches' tolerance are rounding.
-- A4. A second disk takes each step in time.
+- A2. Some disk that confirmed a step is sound, and its owner comes back.
+- A3. A gradient is computed once, and errors within the sketches' tolerance are rounding.
+- A4. A trainer checks its own updates.
 - A5. A member without a state returns while its result is kept.
-- A6. Nobody uses `--force` or `restore`.
-- A7. Progress needs a majority, and a relay or dialable peer; after a full outage, three of three or four of five.
+- A6. Nobody uses `--force`, or `restore` without `--recover`.
+- A7. Progress needs a majority, and a relay or a peer that can be dialled; after a full outage, three of three or four of five.
 - A8. Clocks run at about the right speed.
-- A9. Custom trainers check `result_sum`, send states and sketches, and update twice. [also promises: Under all four]
-- A10. A public run has an archive running the script, and a secret key. [threat-model]
-- A11. Linux and emulated links stand for reality: GPUs, macOS, Windows and home routers are untested. [README: Limits; volunteering: Networks]
+- A9. Two virtual machines are two computers.
+- A10. A stage's only member is believed until a second machine replays its steps, and in a trial for good.
+- A11. Linux and emulated links stand for reality. [README: Limits]
 
 ### Where the documents promise less than the brief
 
-Each is a bug.
-
-**"No round waits on a straggler past its deadline."**
-
-- B1. The bound is 1.5 *D* + 5 s (185 s by default), excluding leaderless time (P22). Resent parts, downloads and a slow archive are awaited past *D*. [protocol: Waits; known-issues]
-- B2. A pipeline's deadline starts after its microbatches, which one peer can hold for about ten deadlines. [promises: 3; protocol: Microbatches]
-- B3. Steps wait for a slow joiner that trails for minutes, and indefinitely for a trainer that names no state. [known-issues; protocol: Placement]
-
-**"Late peers are dropped and the round is retried, never silently applied."**
-
-- B4. Sound peers are dropped too. One paused peer can abort a pipeline's step, one slow downlink nearly empty its stage, and one member of three abort one step in 65. Aborted steps are skipped, not retried. [known-issues; local-api: Requests]
-
-**"A committed round gives every member the same byte-identical weighted average … each contribution counted exactly once."**
-
-- B5. A lone member can commit a wrong average. An owner's false mean can commit, and did in the audit; liars can make it zeros. [A3; threat-model; audit: What failed]
-- B6. A member may never get its average (`gone`): 2 GiB holds 42 results of 50 MB, and of 5 GB only the last 2 are kept (P29, A5).
-- B7. Stages may commit different microbatches, one lacking over a fifth. [promises: 1; README: Measured]
-
-**"A peer acts only on the newest plan it has acknowledged."**
-
-- B8. README's fourth promise omits this sentence, and no document mentions acknowledging: a peer only refuses plans older than the one it "follows". [promises: 4]
-
-**"… may cost time, but never a right answer."**
-
-- B9. This holds "except as the known issues say": 22 of 53,394 storms fail, and 24 of 10,290 with overlap or editions; two disagreeing replicas can both train on. [README; known-issues]
-- B10. While others restart, one key can commit any gradient alone. [known-issues]
-- B11. Gradients from wrong weights can count without sketches, within their tolerance, or from a stateless trainer after a rollback. [promises: Under all four, assumptions]
-
-**"A node that comes back with an old or empty disk catches up before it votes or answers."**
-
-- B12. A lone coordinator's old disk "may decide steps again". One coordinator is the default, and no other can ever join it. [A2; init -h]
-- B13. Two old disks of three can lose receipts. [A2]
-
-**"Never lose data that was confirmed as saved, or data that can't be replaced." "Leave some slack."**
-
-- B14. A committed step or checkpoint can rest on one disk, when others are slow or full (P27, A4).
-- B15. By default no archive exists, so the weights are only on volunteers' disks; `init --weights` leaves its file on one coordinator. [operating: Install, Keep an archive]
-- B16. Receipts, the recorded membership lists, expire after 4,096 a stage (14 hours of 12-second steps) or 256 MB (P71).
-
-**"Other data may be recomputed, so carry on without it instead of waiting."**
-
-- B17. A lone coordinator off for a minute waits for a person unless most peers return; two sound coordinators of three wait after one restarts. The remedy, `--force`, gives the promises up. [known-issues; A6]
-- B18. After an edition, joiners can wait about 100 steps, and a stage 30 minutes. [known-issues; publishing: Changing it]
-
-**"At 640 peers, a plan must still come out in seconds and be rebuilt when 5% of peers leave."**
-
-- B19. No document promises a planning time or a rebuild at 5%; "a few deaths need no plan". [protocol: Placement]
-
-**"Slice sizes come from a minimax optimization"; "the slowest link between neighbouring stages is as fast as possible"; the 12% owner; the fall to 20 Mbit/s.**
-
-- B20. The documents promise only larger slices for faster peers, and a cost model. For the two named failures they promise that slices move within the round, but give no cost short of the hard end, and no benchmark. [protocol: A round, Placement, When something fails; benchmarks]
-
-**"Every few minutes, groups of 16 to 64 peers must average a 5 GB gradient vector."**
-
-- B21. Lossless, that takes 67 minutes at 10 Mbit/s, and about 6 at 3 bits. The only benchmark of a round of 5 GB has 16 peers and predates the last release. [planning: Fewer bits; benchmarks: Averaging]
+| The brief | The documents |
+| --- | --- |
+| No round waits on a straggler past its deadline | The bound is 1.5 *D* + 5 s, without time that had no leader. A pipeline's clock starts after its microbatches, which have up to 10 *D*. A stage waits without end for a second disk. (P22, P33, P44) |
+| Late peers are dropped and the round is retried | A round with under half of its voters aborts, and an aborted step is skipped. Sound peers are now and then dropped too, and in a small stage one volunteer can abort a step. [known-issues] |
+| Every member gets the same bytes | A member without a state may be told `gone` (A5). A lying owner's false mean can commit (A1). |
+| A fault never costs a right answer | One machine's wrong gradient can count (A3, A10). So can one from wrong weights, if trainers send no sketches. |
+| A node with an old disk catches up before it votes | If every coordinator that held a receipt goes back, and no peer or archive that saw it returns in time, steps are decided again (A2). |
+| Confirmed data is never lost | In a trial a step may rest on one disk. Receipts expire after 4,096 a stage (P71). |
+| The run carries on without waiting | It waits for a person in the cases of [known-issues: The run waits for you]. |
+| Placement makes the slowest link between stages as fast as possible | One cost model prices the whole step. [protocol: Placement] |
+| 5 GB every few minutes | Without loss that takes 67 minutes at 10 Mbit/s. [planning: Fewer bits] |
 
 ### Where the documents contradict each other or the help
 
-- C1. README and [promises: 3] head with no wait past the deadline; [protocol: Waits] lists three. [audit] fails a 9.0 s round at *D* = 6 s, which the hard end (14 s) and the judge in [lab] allow.
-- C2. The help says "never wrong", and README excepts only known issues; [promises] assumes more, and [audit] committed a false mean.
-- C3. [audit] reports failures in `poll` (receipts' weights) and `editions-archive`; [known-issues] lists neither. (Journal entry 266 puts the first down to the judge.)
-- C4. [operating] says rounds go on with a majority; in [known-issues], two running coordinators of three wait.
-- C5. P27 needs three disks unless members are gone or full; [protocol: Waits] and A4 also commit past a slow one.
-- C6. Disagreeing replicas abort steps (P57; [recovery: Replicas that differ]); in [known-issues] both can train on.
-- C7. P33 lists the only endless waits; [protocol: Placement] adds a stateless trainer, and [recovery] a coordinator that may be old.
-- C8. After dealing, [pipeline] says a stage simply lacks a dead peer's microbatches; [protocol] waits above 15%; README reports over a fifth lost.
-- C9. `pause -h` and `set -h` say the next step; with overlap a pause begins up to two steps on [protocol: Microbatches], and an edition after a checkpoint, even later than printed [known-issues].
-- C10. Every flag is a variable (P151); the help gives none for `set`'s settings, `--yes`, `--to`, `--accept`, `--person`, `--dry-run` or `rewind --stage`.
-- C11. [volunteering] says to give `doctor` your volunteering flags; `doctor` refuses `--hours`, `--up-limit-mbit`, `--bind`, `--disk-mb`, `--no-ask-router` and most others as unknown.
-- C12. `--activation-bytes` is "the most" in `init -h`, half the limit in [pipeline], and the mean coded size in [local-api: Coded outputs].
-- C13. `--disk-mb` needs 3 states in `peer -h`; the folder holds about four in [volunteering].
-- C14. `--up-limit-mbit` is "never" exceeded in the help and [volunteering]; [threat-model] adds half-second bursts and TCP's bytes.
-- C15. [guard] cuts gradients over 5 times the usual, or 25 at first; [threat-model] lets 10, and sometimes 50, pass.
-- C16. README says wild gradients are suspended; [guard] exempts lone members and alarms that one other key could have caused.
-- C17. `archive -h` says the weights "rest on no volunteer"; a late or long-absent archive trusts theirs [operating: Keep an archive].
-- C18. A slow link is tolerated for about 4 s in [promises: 3], and 5.5 s in [protocol: Waits].
-- C19. "Vectors go only between peers" [architecture], and a coordinator needs 12 Mbit/s [operating]; by default each relays up to 200.
+- C1. The README's third promise has no wait past the deadline, and [protocol: Waits] lists several.
+- C2. [operating] says that training goes on while a majority is up. In [known-issues], two running coordinators of three can wait.
+- C3. P33 lists the only endless waits, and [known-issues: The run waits for you] has more.
+- C4. P43 has a step abort only if repair cannot help, and [known-issues: Steps that abort needlessly] has the exceptions.
+- C5. P24 lets no single death change a closed result, and with `--noise` one can. [promises: 1]
+- C6. `--activation-bytes` is "the most" in `init -h`, and the mean coded size in [local-api: Coded outputs].
+- C7. An archive needs room for 8 states in `archive -h`, and 10 in [archive].

@@ -23,7 +23,7 @@ A model's reading of `15125bd6` found these. Their state is from reading the cha
 | W33 | Replaced by `TestALoneMembersDisputedResultCommitsOnlyIfAnotherWitnessBearsItOut`. |
 | W34 | Replaced by `TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt`, and `TestAForcedOldDiskGoesOnFromWhatAMajorityHas`. |
 | W35 | Replaced: any cut fails, and so do stages with different microbatches, or under half. A trainer's false word on which it had would give another model than the reference's. |
-| W36 | Replaced: `--guard` turns it on in any training story, in the suite and in `scripts/sweep`. Other seeds still run without it. |
+| W36 | Replaced: `--guard` turns it on in any training story, in the suite and in `scripts/checks/sweep`. Other seeds still run without it. |
 | W37 | Restored: the audit and the lab fail on any cut. |
 | W38 | Restored: any false mean fails the simulator, and is `wrong-result` in the lab. A peer that stays in is rightly no violation there, as a flipped sign is only named. The suite's scenario asks that all four of its own are out. |
 | W39 | Restored: `wasFull` goes by the simulated disk, and 11 s, as it first did. |

@@ -56,7 +56,7 @@ class LocalSwarm:
                 self._add_coordinator(index)
             if coordinators > 1:
                 self._find(lambda status: status["leading"] and status["voters"] == coordinators, "all to vote")
-            self.invite = daemon.run("invite", dir=first)
+            self.invite = daemon.run("invite", "--shared", dir=first)
             self._cleanup = self._cleanup.pop_all()
 
     def add_peer(self, name: str, **flags: Any) -> Peer:

@@ -7,6 +7,7 @@ import hashlib
 import math
 import os
 import secrets
+import signal
 import sys
 import threading
 import time
@@ -73,7 +74,8 @@ class Peer:
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         # Waits for a state that is being saved in the background, which may be the run's last.
         self.finish_save: Callable[[], None] = lambda: None
-        self._last_duty: tuple[int, Callable[[], None]] | None = None  # with the process that has it
+        # The process that has them, and the two of `before_leaving`.
+        self._last_duty: tuple[int, Callable[[], None], Callable[[], None] | None] | None = None
         self._spare_inputs: list[vectors.Input] = []
         self._checked_shapes: tuple[int, vectors.Shapes] | None = None  # with their stage
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
@@ -144,19 +146,26 @@ class Peer:
         if self.daemon:
             self.daemon.stop()
 
-    def before_leaving(self, duty: Callable[[], None]) -> None:
-        """Has `close` or the program's end call this, in place of any earlier one, unless an error has led there."""
+    def before_leaving(self, duty: Callable[[], None], if_interrupted: Callable[[], None] | None = None) -> None:
+        """Has `close` or the program's end call the duty, in place of any earlier one, unless an error has led there.
+
+        The other is called if `swarmweave volunteer` has interrupted the program.
+        """
         atexit.unregister(self._leave)
         atexit.register(self._leave)
-        self._last_duty = os.getpid(), duty
+        self._last_duty = os.getpid(), duty, if_interrupted
 
     def _leave(self) -> None:
         atexit.unregister(self._leave)
         last, self._last_duty = self._last_duty, None
         self.finish_save()
         error = sys.exception() or getattr(sys, "last_value", None)
-        if last and last[0] == os.getpid() and (error is None or isinstance(error, SystemExit)):
+        if not last or last[0] != os.getpid():
+            return
+        if error is None or isinstance(error, SystemExit):
             last[1]()
+        elif isinstance(error, KeyboardInterrupt) and last[2] and VOLUNTEERED in os.environ:
+            last[2]()
 
     def __enter__(self) -> Self:
         return self
@@ -371,6 +380,25 @@ class Peer:
                 raise Timeout(f"the peer has waited {self.client.timeout_s:g} s for {what}: see its log. {status}")
             time.sleep(POLL_S)
         return status
+
+
+@contextlib.contextmanager
+def uninterrupted() -> Iterator[None]:
+    """Has a volunteer's first interrupt wait for an update, of which half would leave no state to keep."""
+    is_main = threading.current_thread() is threading.main_thread()
+    if not (is_main and VOLUNTEERED in os.environ and signal.getsignal(signal.SIGINT) is signal.default_int_handler):
+        yield
+        return
+
+    def restore(*_: object) -> object:
+        return signal.signal(signal.SIGINT, signal.default_int_handler)
+
+    signal.signal(signal.SIGINT, restore)
+    try:
+        yield
+    finally:
+        if restore() is signal.default_int_handler:  # an interrupt has done that already
+            raise KeyboardInterrupt
 
 
 def in_background(call: Callable[[], Result]) -> futures.Future[Result]:

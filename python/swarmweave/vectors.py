@@ -60,12 +60,19 @@ def memory_file() -> tuple[IO[bytes], str]:
     """Opens a file that the peer can read, and gives its path. On Linux it is memory, which no crash can leak."""
     if sys.platform == "linux":
         # A Python that was built against an old C library, as conda's may be, has no `os.memfd_create`.
-        close_on_exec = 1
-        if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"swarmweave", close_on_exec)) < 0:
+        flags = 1 | 2  # MFD_CLOEXEC and MFD_ALLOW_SEALING
+        if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"swarmweave", flags)) < 0:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         return os.fdopen(descriptor, "r+b"), f"/proc/{os.getpid()}/fd/{descriptor}"
     file = tempfile.NamedTemporaryFile(prefix="swarmweave-")  # noqa: SIM115
     return file, file.name
+
+
+def forbid_shrinking(file: IO[bytes]) -> None:
+    """Seals a `memory_file` on Linux, so that another process can trust its pages to stay."""
+    add_seals, shrink = 1033, 2  # that old Python lacks their names too
+    if ctypes.CDLL(None, use_errno=True).fcntl(file.fileno(), add_seals, shrink) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def descriptor_of(path: str) -> int | None:

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
+import trails
 
 import swarmweave
 
@@ -15,6 +16,13 @@ def discard(peer):
     """Ends a peer whose test is over. A goodbye would wait 2 s or more for an archive that nobody will read."""
     peer.finish_save()
     peer.daemon.kill()
+
+
+@pytest.fixture
+def works(monkeypatch):
+    """Gathers the trainers' work for test_overlap's reference."""
+    trails.follow(monkeypatch)
+    return []
 
 
 @pytest.fixture

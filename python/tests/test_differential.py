@@ -1,4 +1,4 @@
-"""A few fixed draws of scripts/differential, and errors planted in the product, which it must find."""
+"""A few fixed draws of scripts/checks/differential, and errors planted in the product, which it must find."""
 
 from dataclasses import replace
 
@@ -36,6 +36,14 @@ def test_faults_in_two_neighbouring_stages_at_once_leave_the_weights_of_one_proc
     strikes = [repairs.Strike(fault, phase, (0, 1)) for fault, phase in struck]
     receipts = repairs.play(replace(repairs.DRAW, peers=4, stages=2, noise=True), strikes)
     assert {repair.fault for receipt in receipts for repair in receipt.repairs} >= {"refusal", "failure", "absence"}
+
+
+def test_a_residual_has_only_what_receipts_count_through_repairs():
+    from differential import repairs
+
+    strikes = [repairs.Strike("freeze", "contribution", (0,)), repairs.Strike("kill", "upload", (1,))]
+    receipts = repairs.play(replace(repairs.DRAW, peers=4, stages=2, short=True, overlap=True), strikes)
+    assert any(len(member.contributions) > 1 for receipt in receipts for member in receipt.members)
 
 
 def test_options_that_exclude_each_other_are_declined_by_name():

@@ -116,10 +116,30 @@ def test_a_broken_edition_loses_nothing_and_a_rewind_goes_on_with_the_present_on
     assert {each.part.digest() for each in [*optimizers, joiner]} == {one_process([FIRST] * 3 + [SECOND] * 4)}
 
 
-def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_of, together):
+def test_a_stages_only_peer_begins_an_edition_though_another_answered_the_last_probe_first(swarm_of):
+    swarm, ada = swarm_of(None, "ada", **RUN | {"stages": 1})
+
+    def stage_with(peer, recipe):
+        return stage_of(peer, lambda _: new_part(recipe, copy.deepcopy(MODEL)), overlap=False)
+
+    first = stage_with(ada, FIRST)
+    while first.steps < 2:
+        first.step()
+    second = stage_with(ben := swarm.add_peer("ben", timeout_s=120), FIRST)
+    ada.close()
+    swarm.control("set", recipe_from="ben")
+    with pytest.raises(swarmweave.WrongRecipe):
+        list(iter(second.step, None))
+    third = stage_with(ben, SECOND)
+    while not ((work := third.step()).receipt and work.microbatches):
+        pass
+    assert work.receipt.edition == 1
+
+
+def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_of, together, works):
     swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
     peers, once = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai")], threading.Lock()
-    places, works = set(), []
+    places = set()
 
     def builder(recipe):
         return lambda stage: new_part(recipe, (model := copy.deepcopy(MODEL))[stage], model=model)

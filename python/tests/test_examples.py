@@ -7,7 +7,6 @@ from torch.nn.utils import parameters_to_vector
 
 import data_parallel
 import language_model as lm
-import narrow_boundary
 import overhead
 import pipeline
 from swarmweave.torch import Part
@@ -44,9 +43,3 @@ def test_the_examples_that_time_the_checks_find_them():
     with overhead.timing_checks(watch := overhead.Stopwatch()):
         Seal(Part(model := torch.nn.Linear(2, 2), torch.optim.SGD(model.parameters())))
     assert watch.seconds > 0
-
-
-def test_a_model_learns_through_narrow_boundaries():
-    size, loss = narrow_boundary.run(values=16, steps=20)
-    assert size < 3200
-    assert loss < 0.6 * lm.held_out_loss(narrow_boundary.whole(16))

@@ -8,7 +8,7 @@ import test_overlap as pipeline
 import torch
 from torch import nn
 
-from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, sketch
+from swarmweave.torch import DiLoCo, Optimizer, Part, ShortVectors, Stage, sketch
 from swarmweave.torch.fingerprint import fingerprint
 from swarmweave.torch.seal import STRIPES
 
@@ -29,9 +29,9 @@ def test_fingerprints_sketches_and_files_are_those_of_a_cpu():
 
 @pytest.mark.parametrize("most_graphs", [None, 1])
 @pytest.mark.parametrize("devices", [("cuda",) * 2, ("cuda", "cpu", "cuda", "cuda")], ids=["alone", "mixed"])
-def test_a_pipeline_with_overlap(swarm_of, together, devices, most_graphs):
+def test_a_pipeline_with_overlap(swarm_of, together, works, devices, most_graphs):
     swarm, *_ = swarm_of(None, **pipeline.RUN, placement="random", sharing="equal")
-    peers, works = [swarm.add_peer(f"peer-{index}", timeout_s=120) for index in range(len(devices))], []
+    peers = [swarm.add_peer(f"peer-{index}", timeout_s=120) for index in range(len(devices))]
 
     def train(peer, device):
         def build(stage):
@@ -86,3 +86,27 @@ def test_data_parallel_training_with_a_joiner(swarm_of, together, way, caplog):
         step(*alone)
     pipeline.assert_same(found, alone[0].state_dict())
     assert "loaded again" not in caplog.text
+
+
+def test_short_vectors_in_a_pipeline_stay_one_beside_a_cpu(swarm_of, together, caplog):
+    swarm, *_ = swarm_of(None, **pipeline.RUN, placement="random", sharing="equal")
+    devices = "cuda", "cpu", "cuda", "cuda"
+    peers = [swarm.add_peer(f"peer-{index}", timeout_s=120) for index in range(len(devices))]
+
+    def train(peer, device):
+        def build(stage):
+            model = copy.deepcopy(pipeline.MODEL).to(device)
+            trained = [weight for weight in model[stage].parameters() if weight.requires_grad]
+            matrices, rest = ([w for w in trained if w.dim() == dimensions] for dimensions in (2, 1))
+            return Part(model[stage], [ShortVectors(matrices, 0.02, shorter=2), torch.optim.AdamW(rest)], model=model)
+
+        peer.wait_for(peers=2)
+        stage = Stage(peer, build, pipeline.batch, nn.functional.mse_loss, overlap=True)
+        with torch.autocast(device, torch.bfloat16):
+            return {name: weight.cpu() for name, weight in pipeline.train_until(stage, 44, []).items()}
+
+    found, receipts = together(train, peers, devices), swarm.receipts()
+    pipeline.assert_same(found, {name: weight for weights in found for name, weight in weights.items()})
+    losses = [receipt.loss for receipt in receipts if receipt.stage == 1]
+    assert sum(losses[-8:]) < 0.6 * sum(losses[:8])
+    assert not any(receipt.aborted or receipt.dropped for receipt in receipts) and "loaded again" not in caplog.text

@@ -1,4 +1,4 @@
-"""A volunteer that turns bad does not spoil the model. scripts/bad_volunteers.py has the long forms."""
+"""A volunteer that turns bad does not spoil the model. scripts/checks/bad_volunteers.py has the long forms."""
 
 import pytest
 import safetensors.torch

@@ -1,4 +1,4 @@
-"""The short form of scripts/life, which has the assertions."""
+"""The short form of scripts/checks/life, which has the assertions."""
 
 import sys
 

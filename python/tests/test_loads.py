@@ -15,6 +15,7 @@ import swarmweave
 import swarmweave.transformers
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, causal_lm, seal, sketch
 from swarmweave.torch.method import nesterov
+from swarmweave.torch.replica import Replica
 
 
 def new_model(weight=1):
@@ -414,13 +415,14 @@ def test_a_gathered_batch_may_have_a_tensor_for_its_weight_but_no_negative_one(s
 
 @pytest.mark.parametrize("reader", ["hook", "thread"])
 @pytest.mark.parametrize("kind", ["optimizer", "diloco", "stage"])
-def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, kind, reader):
+def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, monkeypatch, kind, reader):
     _, ada = swarm_of(None, "ada", **({"microbatches": 1, "activation_bytes": 1000} if kind == "stage" else {}))
     inner, shown, loads = sgd(model := new_model()), [], []
 
     def read(_=None):
-        assert not loads
+        before = len(loads)
         shown.append(wrapper.steps)
+        assert len(loads) == before
 
     inner.register_step_post_hook(lambda *_: wrapper and (read() if reader == "hook" else together(read, [0])))
     wrapper = None
@@ -432,10 +434,14 @@ def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, kind
             if kind == "optimizer"
             else DiLoCo(ada, model, sgd(model), inner, local_steps=1)
         )
-    inner.register_load_state_dict_post_hook(loads.append)
+    load, restored = Replica._load, []
+    inner.register_load_state_dict_post_hook(restored.append)
+    monkeypatch.setattr(Replica, "_load", lambda replica, reply: loads.append(reply) or load(replica, reply))
     while wrapper.steps < 3:
         wrapper.step() if kind == "stage" else take_step(model, wrapper)
-    assert (shown, loads) == ([0, 1, 2], [])
+    # If these steps take seconds, a lone trainer is asked to replay them for a checkpoint.
+    assert all(reply.get("again") for reply in loads) and (loads or not restored)
+    assert (list(dict.fromkeys(shown)) if loads else shown) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("where", ["update", "schedule"])

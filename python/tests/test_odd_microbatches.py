@@ -87,11 +87,11 @@ def test_a_float_that_is_only_passed_on_needs_no_derivative(most_graphs):
     check([first, Layer(lambda linear, x: linear(x["hidden"] + x["seconds"] // 60))], drawn(), most_graphs=most_graphs)
 
 
-def test_an_output_that_was_wrongly_taken_for_a_constant_loses_its_microbatch_once():
+def test_an_output_that_is_a_constant_in_other_microbatches_costs_none():
     (batches := drawn())[2][0][0, 0] = 9
     first = Layer(lambda linear, x: {"hidden": linear(x), "extra": linear(x) if x[0, 0] == 9 else x})
     modules, job = [first, Layer(lambda linear, x: linear(x["hidden"] * x["extra"]))], job_of(batches, most_graphs=1)
-    assert [pass_through(modules, job)[0].work.microbatches for _ in range(2)] == [[0, 1], [0, 1, 2]]
+    assert [pass_through(modules, job)[0].work.microbatches for _ in range(2)] == [[0, 1, 2]] * 2
 
 
 @pytest.mark.parametrize("view", [lambda x: x[:, 0], lambda x: torch.complex(x, x).conj()], ids=["one", "conjugate"])

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import sys
 import threading
 import time
@@ -16,6 +17,7 @@ import swarmweave
 from swarmweave.torch import Part, Stage, Work, activation_bytes, causal_lm
 from swarmweave.torch.basis import Basis
 from swarmweave.torch.passes import Job, Passes
+from swarmweave.torch.residuals import Residuals
 
 MICROBATCHES, MAX_NORM = 6, 0.3
 RUN = {"stages": 2, "microbatches": MICROBATCHES, "activation_bytes": activation_bytes(torch.empty(3, 8))}
@@ -74,8 +76,24 @@ def gradient_of(route, inputs, labels):
 
 
 def one_process(receipts, works, last, microbatches=(MICROBATCHES,), settings=lambda _: {}):
-    """Each replica computes at its own look-ahead of the state two steps before, if its edition has committed since."""
-    optimizer, older, gradients = adamw(model := copy.deepcopy(MODEL)), None, []
+    """Each replica computes at its own look-ahead of the state two steps before, if its edition has committed since.
+
+    A stage may have counted a microbatch that came through a replica which then lost it, or gave it up.
+    """
+    optimizer, older, states = adamw(model := copy.deepcopy(MODEL)), None, {}
+
+    @functools.cache
+    def module_of(trail):
+        work, (before, now) = trail.work, states[trail.work.step]
+        if work.base == work.step - 1:
+            return copy.deepcopy(now[0][work.stage])
+        seen = [gradient_at(trail.earlier, microbatch) for microbatch in work.guessed_from]
+        return look_ahead(before, work.stage, seen)
+
+    def gradient_at(trail, microbatch):
+        route = sorted([trail, trail.partners(microbatch)[0]], key=lambda each: each.work.stage)
+        return gradient_of(map(module_of, route), *batch(trail.work.step, microbatch))
+
     for step in range(1, last + 1):
         if (own := [receipt for receipt in receipts if receipt.step == step])[0].aborted:
             older = None
@@ -85,30 +103,31 @@ def one_process(receipts, works, last, microbatches=(MICROBATCHES,), settings=la
         routes = [[None, None] for _ in range(microbatches[own[0].edition])]
         assert [receipt.weight for receipt in own] == [len(routes)] * 2, step
         optimizer.param_groups[0].update(settings(own[0]))
+        states[step] = older, (older := copy.deepcopy((model, optimizer)))
         for work in (work for work in works if work.step == step and work.receipt):
-            seen = [gradients[microbatch] for microbatch in work.guessed_from]
-            module = look_ahead(older, work.stage, seen) if older else copy.deepcopy(model[work.stage])
             for microbatch in work.microbatches:
-                routes[microbatch][work.stage] = module
-        gradients = [gradient_of(route, *batch(step, microbatch)) for microbatch, route in enumerate(routes)]
-        older = copy.deepcopy((model, optimizer))
+                assert routes[microbatch][work.stage] is None
+                routes[microbatch][work.stage] = work.trail
+        gradients = [{} for _ in routes]
+        for microbatch, route in enumerate(routes):
+            for stage, trail in enumerate(route):
+                whole = gradient_at(trail, microbatch)
+                gradients[microbatch] |= {name: whole[name] for name in whole if name.startswith(f"{stage}.")}
         set_mean(model, gradients)
         nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
         optimizer.step()
     return model.state_dict()
 
 
-@pytest.fixture
-def works():
-    return []
-
-
 def train_until(stage, last, works):
     before = None
     while stage.next_step <= last:
         works.append(work := stage.step())
-        if before and before.receipt and before.step == work.step - 1:  # the reference takes its word for these
-            assert work.guessed_from == before.microbatches[: len(work.guessed_from)]
+        if work.guessed_from:  # the reference takes its word for these
+            earlier = work.trail.earlier.work
+            assert work.guessed_from == earlier.microbatches[: len(work.guessed_from)]
+            if before and before.receipt and before.step == work.step - 1 and not before.receipt.repairs:
+                assert work.guessed_from == before.microbatches[: len(work.guessed_from)]
         before = work
     assert stage.next_step == last + 1
     return {name: weight.detach().clone() for name, weight in stage.part.weights().items()}
@@ -221,6 +240,57 @@ def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together, wor
     assert_same(found, one_process(swarm.receipts(), works, 8))
 
 
+@pytest.mark.parametrize("victim", [0, 1])
+def test_each_stage_counts_a_true_gradient_when_work_that_the_other_has_used_is_lost(swarm_of, together, works, victim):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap = threading.Lock()
+
+    def train(peer):
+        def lose_work(sitting, contribute):
+            work = sitting.passes.work
+            if work.stage == victim and work.step >= 4 and work.microbatches and mishap.acquire(blocking=False):
+                stage._desk.stand_aside()
+                raise swarmweave.Stale("lost")
+            contribute(sitting)
+
+        peer.wait_for(peers=2)
+        stage = stage_of(peer)
+        stage._leave_mean = functools.partial(lose_work, contribute=stage._leave_mean)
+        return train_until(stage, 8, works)
+
+    found = together(train, peers)
+    assert any(receipt.repairs for receipt in swarm.receipts() if receipt.stage == victim)
+    assert_same(found, one_process(swarm.receipts(), works, 8))
+
+
+def test_a_step_that_is_decided_between_two_calls_costs_no_work_ahead(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap, others_have_ended_4, after_mishap = threading.Lock(), threading.Event(), []
+
+    def train(peer):
+        def spoiling_batch(step, microbatch):
+            if step == 4 and mishap.acquire(blocking=False):
+                stage.part.module[0].weight.data[0, 0] += 1
+                spoilt.append(step)
+            return batch(step, microbatch)
+
+        peer.wait_for(peers=2)
+        stage, spoilt = stage_of(peer, batch=spoiling_batch), []
+        while stage.next_step <= 6:
+            work = stage.step()
+            if spoilt:
+                after_mishap.append(work)
+            if work.step == 4 and spoilt:
+                assert others_have_ended_4.wait(120)
+            elif work.step == 4:
+                others_have_ended_4.set()
+
+    together(train, peers)
+    assert [work.base for work in after_mishap if work.step == 5] == [3]
+
+
 def test_microbatches_that_a_death_has_dealt_again_count_once(swarm_of, together):
     swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal", deadline="15s")
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
@@ -305,7 +375,7 @@ def test_with_no_microbatch_the_look_ahead_follows_from_a_saved_state_and_leaves
         return made
 
     def coasted(made):
-        (basis := Basis(made)).look_ahead(Basis(made), Passes(None, made.module, Work(0, 1)))
+        (basis := Basis(made, Residuals())).look_ahead(Basis(made, Residuals()), Passes(None, made.module, Work(0, 1)))
         return basis.trained[0]
 
     first, second = part(), part()
@@ -338,7 +408,7 @@ def test_a_backward_pass_has_the_weights_of_its_forward_pass_though_an_update_co
     part.overlaps, task = True, {"microbatch": 0, "stage": 0, "stages": 2}
     job = Job(lambda *_: ({"input_ids": ids}, ids), None, None, None, 0 if kind == "computed again" else 8)
     with torch.autocast("cpu", enabled=kind == "autocast"):
-        with (basis := Basis(part)).in_place():
+        with (basis := Basis(part, Residuals())).in_place():
             passes = Passes(job, part.module, Work(0, 1), basis.trained)
             gradient = load(do(passes, "forward", task, b""))[causal_lm.HIDDEN].sin()
         for weight in module.parameters():

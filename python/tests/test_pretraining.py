@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import copy
 import csv
 import functools
 import itertools
@@ -13,9 +14,11 @@ import torch
 from test_true_model import CPU, init, job_of, small
 from transformers import LlamaForCausalLM
 
+import narrow_boundary
 import swarmweave
 from life import serving
 from swarmweave.torch import Optimizer, Stage, sample_at, usage
+from swarmweave.torch.passes import Passes
 from swarmweave.train import loops, organiser, settings
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
@@ -84,7 +87,8 @@ def run(tmp_path, swarm_of, together, monkeypatch):
     return run
 
 
-def plainly(job, batches, shares, gradient_norms):
+def plainly(job, batches, shares, gradient_norms, guesses=()):
+    """`guesses` has the weights at which each step's gradient is taken, if those are not the model's own."""
     torch.manual_seed(0)
     model = LlamaForCausalLM(job.config)
     hidden = [w for name, w in model.named_parameters() if "_proj" in name]
@@ -93,9 +97,13 @@ def plainly(job, batches, shares, gradient_norms):
     muon = torch.optim.Muon(hidden, adjust_lr_fn="match_rms_adamw")
     adamw = torch.optim.AdamW([{"params": ends, "weight_decay": 0.1}, {"params": norms}], 1, (0.9, 0.95), 1e-8, 0)
     first = {name: w.detach().clone() for name, w in model.named_parameters()}
-    for tokens, share in zip(batches, shares, strict=True):
-        model.zero_grad()
-        model(tokens, labels=tokens).loss.backward()
+    for index, (tokens, share) in enumerate(zip(batches, shares, strict=True)):
+        (at := copy.deepcopy(model)).zero_grad()
+        if guesses:
+            at.load_state_dict(guesses[index])
+        at(tokens, labels=tokens).loss.backward()
+        for weight, other in zip(model.parameters(), at.parameters(), strict=True):
+            weight.grad = other.grad
         gradient_norms.append(float(torch.nn.utils.clip_grad_norm_(model.parameters(), 1)))
         for optimizer in (muon, adamw):
             for group in optimizer.param_groups:
@@ -124,7 +132,15 @@ def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, over
         batches[run.wrappers[0].steps + run.wrappers[0].steps_under_way] = tokens
         return whole_loss(job, model, tokens)
 
+    guesses, guessed_from, do = collections.defaultdict(dict), {}, Passes.do
+
+    def noted_pass(passes, *task):
+        guesses[passes.work.step] |= {name: w.detach().clone() for name, w in passes._module.named_parameters()}
+        guessed_from[passes.work.stage, passes.work.step] = passes.work.guessed_from
+        return do(passes, *task)
+
     monkeypatch.setattr(Job, "whole_loss", noted_loss)
+    monkeypatch.setattr(Passes, "do", noted_pass)
     run.train(until=2, **given, tokens=1e9, decay_tokens=0)
     job = run.train(**given, tokens=12 * STEP_TOKENS, decay_tokens=4 * STEP_TOKENS)
 
@@ -141,23 +157,54 @@ def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, over
     found, wanted = run.weights(), dict(model.named_parameters())
     assert found.keys() == wanted.keys()
     assert all(group["lr"] == 0 for wrapper in run.wrappers for group in wrapper.part.optimizer.param_groups)
-    if overlap:  # whose gradients are taken at guessed weights
-        loss = organiser.held_out_loss(job, model)
+    # Overlap takes its gradients at guessed weights. Step 2 may begin before there is anything to guess from, and this
+    # tiny run then ends 6% worse.
+    if overlap:
+        loss, most = organiser.held_out_loss(job, model), 0.05 if stages == 1 or guessed_from[1, 2] else 0.08
         model.load_state_dict(found)
-        assert organiser.held_out_loss(job, model) == pytest.approx(loss, rel=0.05)
-    else:
+        assert organiser.held_out_loss(job, model) == pytest.approx(loss, rel=most)
+    if overlap and stages > 1:
+        at = [guesses[receipt.step] for receipt in run.commits()]
+        wanted = dict(plainly(job, [batches[index] for index in range(12)], shares, [], at)[1].named_parameters())
+    if stages > 1 or not overlap:
         assert all((found[name] - w).norm() < 1e-3 * (w - first[name]).norm() for name, w in wanted.items())
 
 
-def test_short_vectors_learn_through_an_edition(run):
-    given = {"shorter": 4, "overlap": True, "microbatches": 1, "rows": 4}
+@pytest.mark.parametrize("given", [{}, {"optimizer": "muon"}, {"shorter": 4}], ids=str)
+@pytest.mark.parametrize("tied", [False, True])
+def test_the_embeddings_and_the_head_have_rates_of_their_own(tmp_path, given, tied):
+    rates = {"learning_rate": 0.001, "embedding_rate": 0.03, "head_rate": 0.006, "warmup_steps": 0}
+    job, found = job_of(tmp_path, small("llama", tie_word_embeddings=tied), stages=2, **rates, **given), {}
+    for part in job.build(0, CPU), job.build(1, CPU):
+        by_weight = {weight: group["lr"] for group in part.optimizer.param_groups for weight in group["params"]}
+        found |= {name: by_weight[weight] for name, weight in part.parameters().items() if by_weight[weight] != 0.001}
+    assert found == {"model.embed_tokens.weight": 0.006 if tied else 0.03} | ({} if tied else {"lm_head.weight": 0.006})
+
+
+@pytest.mark.parametrize("stages", [1, 2])
+def test_short_vectors_learn_through_an_edition(run, stages):
+    given = {"shorter": 4, "overlap": True, "stages": stages, "microbatches": stages, "rows": 4 // stages}
     run.train(until=2, **given, steps=1000)
     job = run.train(**given, steps=24)
-    dense, part = job.new_model(), run.wrappers[0].part
-    assert run.peers[0].status().values - usage.extra_values(part) < dense.num_parameters() / 3
-    assert organiser.held_out_loss(job, part.module) < 0.8 * organiser.held_out_loss(job, dense)
-    with pytest.raises(swarmweave.Error, match="shorter needs stages = 1"):
-        job_of(run.folder, shorter=4, stages=2)
+    first, part = organiser.held_out_loss(job, model := job.new_model()), run.wrappers[0].part
+    assert run.peers[0].status().values - usage.extra_values(part) < model.num_parameters() / 3
+    model.load_state_dict(run.weights())
+    assert organiser.held_out_loss(job, model) < 0.8 * first
+    with pytest.raises(swarmweave.Error, match="shorter has an optimizer of its own"):
+        job_of(run.folder, shorter=4, optimizer="muon")
+
+
+def test_the_narrow_llama_learns_with_short_vectors(run):
+    llama = (run.folder / "model").rename(run.folder / "llama")
+    narrow_boundary.main(["describe", str(llama), "--stages=3", "--values=4", f"--to={run.folder}/model"])
+    given = {"pretrained": False, "stages": 3, "microbatches": 3, "rows": 2, "shorter": 4}
+    job = run.train(**given, steps=24)
+    assert init(run.folder) == 0  # which holds an export against the model
+    assert job.build(0, CPU).module({"input_ids": job.microbatch(0)})["hidden_states"].shape == (2, 16, 4)
+    first = organiser.held_out_loss(job, model := job.new_model())
+    assert not any(weight.equal(run.weights()[name]) for name, weight in model.named_parameters())
+    model.load_state_dict(run.weights())
+    assert organiser.held_out_loss(job, model) < 0.8 * first
 
 
 @pytest.mark.parametrize(("stages", "overlap"), [(1, False), (1, True), (2, False), (2, True)])

@@ -232,7 +232,7 @@ def test_volunteers_must_accept_the_key_that_follows_a_lost_one(code):
         log = starts(run)
         assert "--new-code-key" in log and "ran 2" not in log and announced not in log, log
         assert "ran 2" in starts(run, f"--new-code-key={announced}")
-        run.invite = run.control("invite")
+        run.invite = run.control("invite", shared=True)
         assert "ran 2" in starts(run, name="cy")
 
 

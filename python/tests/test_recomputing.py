@@ -1,5 +1,6 @@
 """A microbatch that is computed again has the gradient of the pass whose output was sent, or none."""
 
+import itertools
 import random
 
 import numpy as np
@@ -9,7 +10,8 @@ from by_hand import do
 from safetensors.torch import load, save
 from torch import nn
 
-from swarmweave.torch import memory
+from swarmweave.torch import activation_bytes, memory
+from swarmweave.torch.likeness import EXACT, FINE, Likeness
 from swarmweave.torch.passes import Job, Passes, Work, evaluating
 
 
@@ -173,3 +175,95 @@ def test_a_nan_stays_with_the_trainer_that_made_it(repeat, flag):
     module.register_full_backward_hook(lambda _, given, __: (given[0] * torch.nan,))
     assert flags_of(passes, "forward", {"": torch.eye(4)}, repeat=repeat) == {"repeatable"}
     assert flags_of(passes, "backward", {"": torch.eye(4), "/loss": torch.ones(2)}, repeat=repeat) == {flag}
+
+
+@pytest.mark.parametrize(
+    ("options", "drawn", "is_taken"),
+    [
+        ({}, 0, True),
+        ({}, 1e-7, False),
+        ({"repeatable": True}, 1e-7, True),
+        ({"repeatable": True}, 0.001, False),
+        ({"repeatable": True, "overlap": True}, 0.001, True),
+        ({"repeatable": True, "overlap": True}, 0.05, False),
+    ],
+)
+@pytest.mark.parametrize("most_graphs", [0, 8])
+def test_a_repair_takes_no_gradient_of_an_output_that_a_hidden_draw_has_changed(options, drawn, is_taken, most_graphs):
+    def replica(*draws):
+        torch.manual_seed(0)
+        hidden, job = iter(draws), Job(None, None, None, "int8", most_graphs, **options)
+        passes = Passes(job, Scaled(lambda _: next(hidden, 0)), Work(1, 1))
+        flags_of(passes, "forward", {"": torch.eye(4)}, microbatch=1)  # which it computes twice
+        return passes, do(passes, "forward", {"microbatch": 0, "stage": 1, "stages": 3}, save({"": torch.eye(4)}))
+
+    def gradient_of(output):
+        job = Job(lambda *_: (None, torch.ones(())), lambda y, _: y.square().sum(), None, None, 8)
+        last, task = Passes(job, nn.Linear(4, 4), Work(2, 1)), {"microbatch": 0}
+        do(last, "forward", task | {"stage": 2, "stages": 3}, output)
+        return load(do(last, "backward", task | {"stage": 2, "stages": 3}, b""))
+
+    (_, lost_output), (repairer, own_output) = replica(0, 0, drawn), replica()
+    assert flags_of(repairer, "backward", gradient_of(lost_output)) == (set() if is_taken else {"other_output"})
+    if not is_taken:
+        assert not repairer.sums()
+        assert not flags_of(repairer, "backward", gradient_of(own_output))
+    assert repairer.work.microbatches == [0]
+
+
+def test_with_overlap_no_pass_is_repeatable_without_the_scripts_word():
+    passes = Passes(Job(None, None, None, None, 8, overlap=True), nn.Linear(4, 4), Work(1, 1))
+    assert not flags_of(passes, "forward", {"": torch.eye(4)})
+
+
+def test_a_microbatch_does_not_count_if_a_hidden_draw_has_moved_a_bit_of_it_when_it_is_computed_again():
+    hidden = iter([0, 0, 1e-7])
+    counted, _ = passes_of(Scaled(lambda _: next(hidden, 0)), Job(None, None, None, None, 1))
+    assert counted == [0, 1, 3]
+
+
+def test_a_module_that_rounds_otherwise_without_gradients_is_still_computed_again():
+    counted, _ = passes_of(Scaled(lambda _: 1e-7 * torch.is_grad_enabled()), Job(None, None, None, None, 1))
+    assert counted == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.int64])
+@pytest.mark.parametrize("shape", [(3, 5), (128, 512), (67, 1031)])
+def test_any_change_to_an_output_changes_its_hash(dtype, shape):
+    def hash_of(tensor):
+        return Likeness.of({"": tensor}, tensor.device, EXACT)
+
+    torch.manual_seed(0)
+    x = (torch.randn(shape) * 1000).to(dtype)
+    changed = [-x, x.flip(0), x.flip(1), x.roll(1), x * (torch.arange(shape[1]) != 2)]
+    changed += [torch.where(torch.arange(shape[1]) == channel, -x, x) for channel in range(min(shape[1], 32))]
+    for place in torch.randint(8 * x.nbytes, (100,)).tolist():
+        changed.append(x.clone())
+        changed[-1].view(-1).view(torch.uint8)[place // 8] ^= 1 << place % 8
+    assert hash_of(x).is_like(hash_of(x.T.contiguous().T).to_send())
+    assert not any(hash_of(x).is_like(hash_of(other).to_send()) for other in changed)
+
+
+@pytest.mark.parametrize("codec", [None, "int8"])
+@pytest.mark.parametrize(("less_bytes", "flags"), [(0, {"repeatable"}), (256, set())])
+def test_a_pass_is_not_repeatable_in_a_run_that_has_no_room_for_its_proof(codec, less_bytes, flags):
+    passes = Passes(Job(None, None, None, codec, 8), nn.Linear(32, 32), Work(1, 1))
+    most_bytes = activation_bytes(x := torch.ones(4, 32), codec) - less_bytes
+    assert flags_of(passes, "forward", {"": x}, most_bytes=most_bytes) == flags
+
+
+@pytest.mark.parametrize("begins", [0, 50])
+def test_a_hidden_draw_that_could_pass_for_a_guess_is_found_by_a_second_pass(begins):
+    calls, job = itertools.count(), Job(None, None, None, None, 1000, overlap=True, repeatable=True)
+    module = Scaled(lambda _: (call := next(calls)) % 2 * 1e-5 * (call >= begins))
+    passes = Passes(job, module, Work(1, 1))
+    claims = [bool(flags_of(passes, "forward", {"": torch.eye(4)}, microbatch=number)) for number in range(210)]
+    assert claims == [bool(begins)] * 99 + [False] * 111
+
+
+@pytest.mark.parametrize("wild", [torch.finfo().min, -torch.inf, torch.nan])
+def test_a_wild_value_does_not_spoil_an_outputs_sketch(wild):
+    x = torch.randn(64, 64).index_fill(1, torch.tensor([3, 5]), wild)
+    likeness = Likeness.of({"": x}, x.device, FINE)
+    assert likeness.rows.isfinite().all()
+    assert likeness.is_like(likeness.to_send())

@@ -105,10 +105,13 @@ def test_code_reaches_nothing_of_the_machines_as_it_is_installed_or_run(run, cod
 
 THROUGH_THE_PEER = """
 import json, os, socket, swarmweave
+HERE = os.getcwd()
 
 def ask(descriptor=None, **request):
     with socket.socket(socket.AF_UNIX) as line:
-        line.connect(open(os.environ["SWARMWEAVE_PEER_DIR"] + "/peer.sock").read())
+        os.chdir(os.environ["SWARMWEAVE_PEER_DIR"])  # as its path may be too long for an address
+        line.connect("peer.sock")
+        os.chdir(HERE)
         if descriptor:
             socket.send_fds(line, [b" "], [descriptor])
         line.sendall(json.dumps({"op": "average", "step": 1, "weight": 1, "checks": True} | request).encode() + b"\\n")

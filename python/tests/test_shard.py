@@ -71,6 +71,7 @@ def folder(tmp_path, monkeypatch):
 
 
 FORMS = {
+    "long.jsonl.zst": [b"\x28\xb5\x2f\xfd\x00\xa8" + (len(LINES) << 3 | 1).to_bytes(3, "little") + LINES],
     "a.jsonl.gz": [gzip.compress(LINES)],
     "a.json.bz2": [bz2.compress(LINES)],
     "a.ndjson.XZ": [lzma.compress(LINES)],
@@ -111,6 +112,8 @@ def test_anything_is_prose_on_request(packed):
 
 
 REFUSED = {
+    "latin.txt": (b"word " * 20_000 + b"caf\xe9", "not text in UTF-8"),
+    "latin.csv": (table() + b"41,caf\xe9\n", "not text in UTF-8"),
     "notepad.txt": ("word ".encode("utf-16") * 99, "not text in UTF-8"),
     "wide.txt": ("word ".encode("utf-16-le") * 99, "not text in UTF-8"),
     "packed.jsonl": (gzip.compress(LINES), "nor named as one of .*gz"),
@@ -153,9 +156,9 @@ def test_what_is_no_prose_is_refused_and_leaves_no_shards(packed, tmp_path, name
 
 
 def test_bad_records_are_skipped_and_counted(packed, capsys):
-    bad = b'{"text": null}\n{"text": "\\ud83d"}\n{"id": 1}\n[]\n{"text": "cut sh'
+    bad = b'{"text": null}\n{"text": "\\ud83d"}\n{"id": 1}\n[]\n{"text": "caf\xe9"}\n\0\0\n{"text": "cut sh'
     assert packed("a.jsonl", LINES + bad) == TEXTS
-    assert "Read 40 documents.\nSkipped 5 bad records. The first: line 41 of" in capsys.readouterr().out
+    assert "Read 40 documents.\nSkipped 7 bad records. The first: line 41 of" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize("name", ["a.txt", "a.jsonl"])

@@ -3,6 +3,8 @@
 import copy
 import dataclasses
 import io
+import re
+import time
 
 import pytest
 import torch
@@ -10,11 +12,11 @@ from safetensors.torch import load_file
 from torch import nn
 
 import swarmweave
-from swarmweave.errors import Aborted, Dropped, Unavailable
 from swarmweave.local_swarm import OVERVIEW
-from swarmweave.torch import DiLoCo, Optimizer, Part, ShortVectors, Stage, usage
+from swarmweave.torch import DiLoCo, Optimizer, Part, ShortVectors, Stage, activation_bytes, usage
 from swarmweave.torch.replica import Replica
 from swarmweave.torch.residuals import DAMPING, SPAN, Residuals, Whitener
+from swarmweave.torch.short import bases_of
 
 torch.manual_seed(0)
 FIRST = nn.Sequential(nn.Linear(48, 96), nn.Tanh(), nn.Linear(96, 48))
@@ -48,55 +50,57 @@ def saved(part):
     return file.getvalue()
 
 
-def counting(names):
-    return {"counted": names}
+def hand_in(residuals, part, purpose=0):
+    """Offers the part's gradients, has them counted, and gives it their average."""
+    residuals.begin(step := part.updates + 1, part.updates, purpose)
+    shorts = residuals.offer("only", part, 1)
+    residuals.settle(step, ["only"], 1)
+    for name, weight, bases in bases_of(part.optimizer, part.parameters()):
+        weight.grad = bases.expand(shorts[name])
+    return shorts
 
 
-def failing(error):
-    def average(names):
-        raise error
-
-    return average
-
-
-def offer_after(*hand_ins, updates=None, purpose=0):
-    """What is sent of a gradient, after another for each of those requests."""
+def offer_after(*steps, updates=None, purpose=0):
+    """What is sent of a gradient after those steps. Each has its offers' rows, and what its receipt counts if known."""
     part, residuals = Part(*build()), Residuals()
-    for average in hand_ins:
-        backward(part.module, INPUTS[: 8 if average is counting else 16])
-        try:
-            residuals.hand_in(residuals.offer(part, 1, 0), average)
-        except swarmweave.Error:
-            assert average is not counting
+    for step, (offers, counted) in enumerate(steps, 1):
+        residuals.begin(step, part.updates, 0)
+        for rows in offers:
+            backward(part.module, INPUTS[:rows])
+            residuals.offer(rows, part, rows)
+        if counted is not None:
+            residuals.settle(step, counted, sum(counted))
         part.updates += 1
     part.updates = part.updates if updates is None else updates
     backward(part.module)
-    return residuals.offer(part, 1, purpose).short["0.weight"]
+    return hand_in(residuals, part, purpose)["0.weight"]
 
 
-def test_only_a_hand_in_that_counts_changes_the_residual():
-    fresh, after_one = offer_after(), offer_after(counting)
+FIRST_STEP = [8], [8]
+
+
+def test_only_a_contribution_that_counts_changes_the_residual():
+    fresh, after_one = offer_after(), offer_after(FIRST_STEP)
     assert not after_one.allclose(fresh, rtol=0.1)
-    for error in Aborted(), Dropped():
-        assert offer_after(counting, failing(error)).equal(after_one)
-    for unknown in failing(Unavailable()), lambda names: {"counted": ["an earlier one"]}:
-        assert offer_after(counting, unknown).equal(fresh)
+    assert offer_after(FIRST_STEP, ([16], [])).equal(after_one)
+    for counted in 16, 24:
+        assert offer_after(FIRST_STEP, ([16, 24], [counted])).equal(offer_after(FIRST_STEP, ([counted], [counted])))
+    for unknown in None, [32]:
+        assert offer_after(FIRST_STEP, ([16], unknown)).equal(fresh)
 
 
 @pytest.mark.parametrize("change", [{"purpose": 1}, {"updates": 0}, {"updates": SPAN + 1}])
 def test_a_residual_goes_with_its_purpose_a_rollback_or_a_long_rest(change):
-    assert offer_after(counting, **change).equal(offer_after())
+    assert offer_after(FIRST_STEP, **change).equal(offer_after())
 
 
 def test_all_of_a_gradient_is_sent_in_the_end_and_only_once():
     model = nn.Linear(16, 16, bias=False)
-    part, residuals = Part(model, optimizer := ShortVectors(model.parameters(), shorter=4)), Residuals()
+    part, residuals = Part(model, ShortVectors(model.parameters(), shorter=4)), Residuals()
     gradient, total = torch.linalg.qr(INPUTS[:16, :16]).Q, torch.zeros(16, 16)  # which is white already
     for step in range(SPAN):
         model.weight.grad = gradient * (step == 0)
-        residuals.hand_in(offer := residuals.offer(part, 1, 0), counting)
-        assert offer.short["weight"].numel() == 64
-        model.weight.grad = optimizer.bases(model.weight, optimizer.param_groups[0]).expand(offer.short["weight"])
+        assert hand_in(residuals, part)["weight"].numel() == 64
         total += model.weight.grad
         part.update()
     torch.testing.assert_close(total, gradient, atol=1e-4, rtol=0)
@@ -149,13 +153,9 @@ def test_coded_replicas_learn_and_a_joiner_has_their_state(swarm_of, together, s
 def alone(steps, *, forgets_at=None):
     """One plain process, with no replay and no peer."""
     part, residuals = Part(*build()), Residuals()
-    short = part.optimizer.members[0]
     for step in range(steps):
         backward(part.module)
-        residuals.hand_in(offer := residuals.offer(part, 1, forgets_at is not None and step >= forgets_at), counting)
-        for name, values in offer.short.items():
-            weight = part.parameters()[name]
-            weight.grad = short.bases(weight, short.param_groups[0]).expand(values)
+        hand_in(residuals, part, forgets_at is not None and step >= forgets_at)
         part.update()
     return part
 
@@ -173,6 +173,29 @@ def test_a_residual_outlasts_replays_and_a_refusal_takes_nothing_in(swarm_of, mo
     optimizer.part.module[0].weight.grad[3, 4] = torch.nan
     assert optimizer.step(loss=1) is None
     assert train(optimizer, 40).digest() == alone(40, forgets_at=36).digest()
+
+
+@pytest.mark.parametrize("is_its_own", [True, False])
+def test_a_residual_stays_only_if_the_very_contribution_counts(swarm_of, together, monkeypatch, is_its_own):
+    def call(replica, op, call=Replica.call, **request):
+        if op == "contribute" and not is_its_own:  # the receipt has that serial from before a restart
+            request["names"] = ["an earlier one"]
+        return call(replica, op, **request)
+
+    def part(stage):
+        module = nn.Linear(48, 48, bias=False)
+        return Part(module, ShortVectors(module.parameters(), shorter=8))
+
+    def has_a_residual_after_a_step(peer):
+        stage = Stage(peer, part, lambda *_: (INPUTS, INPUTS.flip(1)), nn.functional.mse_loss)
+        while not ((work := stage.step()).receipt and work.microbatches):
+            pass
+        return bool(stage._replica.residuals._kept)
+
+    monkeypatch.setattr(Replica, "call", call)
+    (swarm,) = swarm_of(None, stages=2, microbatches=2, activation_bytes=activation_bytes(INPUTS))
+    peers = [swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for name in ("ada", "ben")]
+    assert together(has_a_residual_after_a_step, peers) == [is_its_own] * 2
 
 
 def test_a_rewind_leaves_nothing_of_the_steps_that_it_gives_up(swarm_of):
@@ -219,11 +242,19 @@ def test_what_cannot_work_is_refused(swarm_of):
     model, optimizers = build()
     sgd = torch.optim.SGD(model.parameters())
     for inner, outer in (optimizers, sgd), (sgd, optimizers):
-        with pytest.raises(swarmweave.Error, match=r"works only in swarmweave\.torch\.Optimizer"):
+        with pytest.raises(swarmweave.Error, match="does not go with local steps"):
             DiLoCo(ada, model, inner, outer, local_steps=2)
     wrap(ada)
     with pytest.raises(swarmweave.WrongRecipe, match=r'sends 1152 values for "0\.weight", in place of 576'):
         wrap(ada, shorter=4)
-    _, ben = swarm_of(None, "ben", stages=1, microbatches=1, activation_bytes=1024)
-    with pytest.raises(swarmweave.Error, match=r"works only in swarmweave\.torch\.Optimizer"):
-        Stage(ben, lambda _: Part(*build()), lambda *_: (INPUTS, INPUTS), nn.functional.mse_loss)
+
+
+def test_a_machine_needs_the_memory_for_whole_gradients_and_residuals(swarm_of):
+    swarm, ada = swarm_of(None, "ada", microbatches=2)
+    layer = nn.Linear(1000, 1000, bias=False)  # 4 MB, of which an eighth is sent
+    part = Part(layer, ShortVectors(layer.parameters()))
+    Stage(ada, lambda _: part, lambda *_: (torch.ones(1, 1000), torch.zeros(1, 1000)), nn.functional.mse_loss).step()
+    small = swarm.add_peer("ben", stage_memory_mb=1)
+    while not (why := small.client.call("status")["status"].get("unfit")):
+        time.sleep(0.1)
+    assert 4 + 4 + 2 * 3.5 <= int(re.search(r"needs (\d+) MB", why)[1]) <= 17

@@ -1,6 +1,7 @@
 """The ready trainer's parts. test_life.py runs it in stages."""
 
 import http.server
+import threading
 import types
 from functools import partial
 
@@ -10,6 +11,7 @@ import torch
 
 import swarmweave
 from life import serving, tiny
+from swarmweave.torch.slopes import FalseGradient
 from swarmweave.train import loops, settings, shards, sources
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
@@ -200,3 +202,32 @@ def test_two_trainers_share_the_data_and_learn_one_model(folder, swarm_of, toget
     assert len(losses) == 12 and losses[-1] < losses[0] - 1
     assert len(set(read)) == len(read) >= 24
     torch.testing.assert_close(*(part.module.state_dict() for part in parts.values()), rtol=0, atol=0)
+
+
+def test_a_trainer_without_stages_stops_before_it_hands_in_a_bent_gradient(folder, swarm_of, together, monkeypatch):
+    class Ended(Exception):
+        pass
+
+    class Bent(Job):
+        def loss(self, logits, tokens):
+            return super().loss(0.1 * logits + 0.9 * logits.detach(), tokens)
+
+    def report(receipt):
+        counted.update(member.name for member in (receipt.members if receipt else ()) if member.weight)
+        if counted == {"ada", "bob"}:
+            are_at_work.set()
+        if has_stopped.is_set():
+            raise Ended
+
+    def train(name, job):
+        assert name != "cai" or are_at_work.wait(120)
+        with pytest.raises(FalseGradient if name == "cai" else Ended), swarm.add_peer(name, timeout_s=120) as peer:
+            loops.train(job, peer)
+        has_stopped.set()
+
+    monkeypatch.setattr(loops, "_report", report)
+    monkeypatch.setattr("swarmweave.torch.examination.ASK_EVERY_S", 0.1)
+    (folder / "train.toml").write_text(SETTINGS.replace("12", "100_000") + "microbatches = 4\nrows = 1")
+    (swarm,), counted, are_at_work, has_stopped = swarm_of(None), set(), threading.Event(), threading.Event()
+    together(train, ["ada", "bob", "cai"], [kind(settings.read(folder / "train.toml")) for kind in (Job, Job, Bent)])
+    assert counted == {"ada", "bob"}

@@ -162,3 +162,21 @@ def test_random_rounding_is_repeated_or_else_borne(swarm_of, caplog, generator, 
     optimizer.register_step_post_hook(lambda *_: model[0].weight.data.add_(torch.rand(4, generator=generator) / 1e6))
     train(model, (wrapped := Optimizer(swarm_of(None, "ada")[1], model, optimizer)).step)
     assert (wrapped.steps, caplog.text.count("differently the second time")) == (STEPS, reloads)
+
+
+def test_buckets_of_unlike_sizes_and_types_share_one_scratch(monkeypatch):
+    monkeypatch.setattr(twice, "BUCKET_VALUES", 1_500_000)
+    kinds = [(601, 1001, torch.bfloat16), (700, 701, torch.float64), (1200, 1200, torch.float32), (3, 5, torch.float32)]
+    model = nn.ParameterList(torch.randn(rows, columns, dtype=dtype) for rows, columns, dtype in kinds)
+    part, plain = (Part(each, torch.optim.AdamW(each.parameters())) for each in (model, copy.deepcopy(model)))
+    seal = Seal(part)
+    for _ in range(2):
+        for weight, other in zip(model, plain.module, strict=True):
+            weight.grad = torch.randn_like(weight)
+            other.grad = weight.grad.clone()
+        update = twice.Twice(part, seal.buckets)
+        with seal.updating():
+            part.update(by=update)
+        plain.update()
+        assert update.agrees_with(seal.buckets)
+    assert all(map(torch.equal, model, plain.module))

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 const (
@@ -34,7 +34,7 @@ type Rejection struct {
 // hand-in that is still awaited could clear it.
 func (s Stage) Absurd() []Rejection {
 	if s.Last.GetScale() == nil {
-		return s.above(s.mediansBy(upperMedian)) // with no history, it takes a majority
+		return s.above(s.mediansBy(voice.Words.Upper)) // with no history, it takes a majority
 	}
 	return s.above(s.medians())
 }
@@ -76,10 +76,11 @@ func (s Seat) overflows() bool { return !(s.Norm < largestNorm) } // NaN does to
 // medians are over all hand-ins, even those of peers that were dropped, so that one rejection never leads to the next.
 // Zeros say nothing of scale. A member that has yet to hand in might bring anything, so it counts as infinite.
 // Any other voter that shows no scale stands for the usual one, or one hand-in could be its own measure.
-func (s Stage) medians() (weight, norm float64) { return s.mediansBy(lowerMedian) }
+// In a tie they side with the smaller half: to leave out an honest gradient costs a batch, and to take an absurd one costs the model.
+func (s Stage) medians() (weight, norm float64) { return s.mediansBy(voice.Words.Lower) }
 
-func (s Stage) mediansBy(median func([]float64) float64) (weight, norm float64) {
-	var weights, norms []float64
+func (s Stage) mediansBy(median func(voice.Words) float64) (weight, norm float64) {
+	var weights, norms voice.Words
 	voters, usual := s.voters(), s.Last.GetScale()
 	for _, seat := range s.Seats {
 		var weight, norm float64
@@ -87,33 +88,20 @@ func (s Stage) mediansBy(median func([]float64) float64) (weight, norm float64) 
 		case !seat.HandedIn && seat.isMember():
 			weight, norm = math.Inf(1), math.Inf(1)
 		case seat.Weight > 0 && !seat.overflows():
-			if weight = seat.Weight; seat.Norm > leastNorm {
+			weight = seat.Weight
+			if seat.Norm > leastNorm {
 				norm = seat.Norm
 			}
 		}
 		if _, votes := voters[seat.ID]; votes {
 			weight, norm = cmp.Or(weight, usual.GetWeight()), cmp.Or(norm, usual.GetNorm())
 		}
-		weights, norms = append(weights, weight), append(norms, norm)
+		if weight != 0 {
+			weights.Add(seat.Person, weight)
+		}
+		if norm != 0 {
+			norms.Add(seat.Person, norm)
+		}
 	}
-	isZero := func(value float64) bool { return value == 0 }
-	return median(slices.DeleteFunc(weights, isZero)), median(slices.DeleteFunc(norms, isZero))
-}
-
-// lowerMedian sides with the smaller half in a tie: to leave out an honest gradient costs a batch, and to take an
-// absurd one costs the model.
-func lowerMedian(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}
-
-func upperMedian(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
+	return median(weights), median(norms)
 }

@@ -17,7 +17,7 @@ type Stage struct {
 
 // A Seat is one peer of the stage.
 type Seat struct {
-	ID           uint64
+	ID, Person   uint64
 	Drop         *pb.Drop // nil for a member
 	HandedIn     bool
 	Weight, Norm float64
@@ -27,6 +27,8 @@ type Seat struct {
 	MissedFirstStep bool
 	// IsRefused says that its input was refused, and that its trainer has had time to bring another.
 	IsRefused bool
+	// IsGivenUp says that it has been silent for so long that the newest plan has no seat for it.
+	IsGivenUp bool
 	// HasResigned says that it has left, finished, moved or been put out, or rests.
 	HasResigned, HasTrainer, IsSilent bool
 }

@@ -254,3 +254,26 @@ func TestAbstainersHoldNoRefusedStepOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuorumCountsPersons(t *testing.T) {
+	for name, c := range map[string]struct {
+		persons []uint64
+		members int
+		commits bool
+	}{
+		"one person's five, without two others": {[]uint64{7, 7, 7, 7, 7, 8, 0}, 5, false},
+		"two others, without those five":        {[]uint64{8, 0, 7, 7, 7, 7, 7}, 2, true},
+		"most of one person's, without another": {[]uint64{7, 7, 7, 8}, 2, true},
+		"few of the only person's":              {[]uint64{7, 7, 7}, 1, false},
+	} {
+		s := withWeights(slices.Repeat([]float64{1}, len(c.persons))...)
+		for i, person := range c.persons {
+			s.Seats[i].Person = person
+		}
+		next := after(s, s)
+		s.NoteVoters(next.Last)
+		if err := keeping(c.members, pb.Drop_REASON_SILENT, next).Shortfall(); (err == nil) != c.commits {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

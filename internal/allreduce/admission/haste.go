@@ -59,7 +59,8 @@ func (h *Haste) CameLate(witness uint64) {
 		if h.commits > b.until+forgivenAfter {
 			b.strikes = 0
 		}
-		if b.strikes, b.until = min(b.strikes+1, mostStrikes), max(b.until, h.commits); claimed {
+		b.strikes, b.until = min(b.strikes+1, mostStrikes), max(b.until, h.commits)
+		if claimed {
 			b.until = h.commits + 1<<(2*b.strikes)
 		}
 		h.bars[id] = b

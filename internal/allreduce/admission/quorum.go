@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // A voter that hands in nothing for so many steps, aborted ones included, is one no longer.
@@ -28,7 +29,8 @@ func (s Stage) voters() map[uint64]uint64 {
 		renewed, votes := enrolled[seat.ID]
 		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.MissedFirstStep
 		isFounder := wasThere && !s.wasSilent(seat)
-		if renewed = max(renewed, seat.LateIn); seat.HasResigned {
+		renewed = max(renewed, seat.LateIn)
+		if seat.HasResigned {
 			continue
 		}
 		if seat.Weight > 0 && seat.Drop.GetReason() != pb.Drop_REASON_BAD_INPUT && seat.Drop.GetReason() != pb.Drop_REASON_DIVERGED {
@@ -60,7 +62,7 @@ func (s Stage) electorate() map[uint64]uint64 {
 }
 
 // Shortfall says why the members are under half of the voters, or is nil. Ask once they have all handed in.
-// A step that falls short should take back whoever returns until its deadline, and abort then.
+// A step that falls short should take back whoever returns until its deadline, or until it IsHopeless, and abort then.
 func (s Stage) Shortfall() error {
 	voters := s.electorate()
 	var members, slow int
@@ -72,25 +74,61 @@ func (s Stage) Shortfall() error {
 			slow++
 		}
 	}
-	if 2*members >= len(voters) || s.HasBatch {
+	if s.HasBatch || s.isQuorum(voters, Seat.isMember) {
 		return nil
 	}
 	advice := fmt.Sprintf("see why the others were dropped. The next step does not wait for peers that are gone, and none waits for one that has been idle for %d", votingSteps)
 	if 2*slow > len(voters)-members {
 		advice = "the others' links are too slow for it, and `swarmweave status` says what would do"
 	}
+	if 2*members >= len(voters) {
+		advice = "each person's machines count as one, so " + advice
+	}
 	return fmt.Errorf("only %d of %d contributors made the deadline, and a step needs half: %s", members, len(voters), advice)
 }
 
 // IsMostlyRefused reports whether the step must fall short, whoever else returns.
 func (s Stage) IsMostlyRefused() bool {
-	voters, refused := s.electorate(), 0
+	return !s.isQuorum(s.electorate(), func(seat Seat) bool { return !seat.IsRefused })
+}
+
+// IsHopeless reports whether it must fall short unless peers return that the run has given up. A step that began now would not wait for those.
+func (s Stage) IsHopeless() bool {
+	return !s.isQuorum(s.electorate(), func(seat Seat) bool { return seat.isMember() || !seat.IsRefused && !seat.IsGivenUp })
+}
+
+// isQuorum takes the persons from the last receipt once a step has committed, as a coordinator's roll call has only that to go by.
+func (s Stage) isQuorum(voters map[uint64]uint64, counts func(Seat) bool) bool {
+	var poll voice.Poll
+	persons := s.Last.Persons()
 	for _, seat := range s.Seats {
-		if _, votes := voters[seat.ID]; votes && seat.IsRefused {
-			refused++
+		if _, votes := voters[seat.ID]; !votes {
+			continue
+		}
+		if s.Last.GetScale() == nil {
+			persons[seat.ID] = seat.Person
+		}
+		poll.Add(persons[seat.ID], counts(seat))
+	}
+	return poll.IsQuorum()
+}
+
+// sharers has, by key, the person of each voter that has others beside it.
+func (s Stage) sharers(voters map[uint64]uint64) map[uint64]uint64 {
+	keys, persons := map[uint64][]uint64{}, map[uint64]uint64{}
+	for _, seat := range s.Seats {
+		if _, votes := voters[seat.ID]; votes && seat.Person != 0 {
+			keys[seat.Person] = append(keys[seat.Person], seat.ID)
 		}
 	}
-	return 2*refused > len(voters)
+	for person, ids := range keys {
+		for _, id := range ids {
+			if len(ids) > 1 {
+				persons[id] = person
+			}
+		}
+	}
+	return persons
 }
 
 // NoteVoters completes a receipt. Silence is no evidence of death, so only an abort lets it lower the quorum. A commit strikes off
@@ -104,8 +142,9 @@ func (s Stage) NoteVoters(r *pb.Receipt) {
 			voters[seat.ID] = r.Step
 		}
 	}
-	gained := len(voters) - before
+	gained, persons := len(voters)-before, s.sharers(voters)
 	for _, member := range r.Members {
+		member.Person = persons[member.Id]
 		if member.Weight > 0 {
 			delete(voters, member.Id) // it is listed already
 		}
@@ -116,7 +155,7 @@ func (s Stage) NoteVoters(r *pb.Receipt) {
 		case seat.IsSilent && (r.Aborted != "" || gained > 0):
 			gained--
 		default:
-			r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: seat.ID, Step: step})
+			r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: seat.ID, Step: step, Person: persons[seat.ID]})
 		}
 	}
 }
@@ -127,7 +166,8 @@ func (s Stage) DescribeDrops() string {
 	var first []*pb.Drop
 	alike := map[pb.Drop_Reason]int{}
 	for _, seat := range s.Seats {
-		if alike[seat.Drop.Reason]++; alike[seat.Drop.Reason] == 1 {
+		alike[seat.Drop.Reason]++
+		if alike[seat.Drop.Reason] == 1 {
 			first = append(first, seat.Drop)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // A scale is the most that has been usual in a stage. One or two members may both be broken, so until three have borne it out
@@ -18,8 +19,9 @@ func (s Stage) Scale() *pb.Scale {
 	weights, norms := gauge{factor: weightFactor}, gauge{factor: normFactor}
 	for _, seat := range s.Seats {
 		if _, votes := voters[seat.ID]; seat.isMember() && seat.Weight > 0 && !seat.overflows() {
-			if weights.add(seat.Weight, votes); seat.Norm > leastNorm {
-				norms.add(seat.Norm, votes)
+			weights.add(seat.Person, seat.Weight, votes)
+			if seat.Norm > leastNorm {
+				norms.add(seat.Person, seat.Norm, votes)
 			}
 		}
 	}
@@ -40,11 +42,14 @@ func (s Stage) Scale() *pb.Scale {
 type gauge struct {
 	factor    float64 // from which one is absurd
 	values    []float64
-	newcomers float64 // the largest of a member that has no vote yet
+	words     voice.Words // the same, by person
+	newcomers float64     // the largest of a member that has no vote yet
 }
 
-func (g *gauge) add(value float64, votes bool) {
-	if g.values = append(g.values, value); !votes {
+func (g *gauge) add(person uint64, value float64, votes bool) {
+	g.words.Add(person, value)
+	g.values = append(g.values, value)
+	if !votes {
 		g.newcomers = max(g.newcomers, value)
 	}
 }
@@ -52,7 +57,7 @@ func (g *gauge) add(value float64, votes bool) {
 // raise follows a peak, but at most doubles it, so that one wild step cannot blunt the rules for good.
 // Nor can many, of a member that would be absurd if it were not alone.
 func (g *gauge) raise(peak float64, isAlone bool) float64 {
-	switch value := lowerMedian(g.values); {
+	switch value := g.words.Lower(); {
 	case peak == 0:
 		return value
 	case isAlone && value > g.factor*peak:
@@ -68,8 +73,8 @@ func (g *gauge) revise(peak, lately float64, isAlone bool) (nextPeak, nextLately
 	if len(g.values) == 0 {
 		return peak, lately
 	}
-	most := upperMedian(g.values)
-	if len(g.values) >= quorumOfScale && min(peak, lately) > g.factor*most {
+	most := g.words.Upper()
+	if g.words.Voices() >= quorumOfScale && min(peak, lately) > g.factor*most {
 		if lately <= g.factor*g.newcomers { // one is like the founders, so the majority must say so twice
 			return peak, lately
 		}
@@ -77,7 +82,7 @@ func (g *gauge) revise(peak, lately float64, isAlone bool) (nextPeak, nextLately
 	}
 	peak, lately = g.raise(peak, isAlone), min(most, 2*cmp.Or(lately, most))
 	if !isAlone {
-		peak = max(peak, min(lowerMedian(g.values), lately))
+		peak = max(peak, min(g.words.Lower(), lately))
 	}
 	return peak, lately
 }

@@ -21,7 +21,7 @@ func codedRound() *commit.Round {
 		r.HandIn(i, allreduce.Contribution{HandIn: uint64(10 + i), Weight: 1})
 	}
 	r.Start(begun)
-	r.Announce(begun, []allreduce.Slice{{Owner: r.Enlist(4), To: 1}}, nil)
+	r.Announce(begun, []allreduce.Slice{{Owner: r.Enlist(4, 0), To: 1}}, nil)
 	r.Report(3, commit.Report{LacksParts: vector.Set{1}})
 	r.Review(begun, false)
 	return r

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 const (
@@ -109,13 +110,20 @@ func (p *peer) hasSay() bool {
 // compareDigests holds a dispute against those whom most holders contradict. The first time that two differ, they just
 // try again. After that it is worth waiting for a third.
 func (r *Round) compareDigests(last *peer) Decision {
-	alike, holders, wary := map[vector.Digest]int{}, 0, r.disagreements > 0
+	var digests []vector.Digest
+	var persons []uint64
+	wary := r.disagreements > 0
 	for i := range r.peers {
 		p := &r.peers[i]
-		if wary = wary || p.disputes > 0; p.hasSay() && p.report.Result.Whole {
-			alike[p.report.Result.Digest]++
-			holders++
+		wary = wary || p.disputes > 0
+		if p.hasSay() && p.report.Result.Whole {
+			digests, persons = append(digests, p.report.Result.Digest), append(persons, p.Person)
 		}
+	}
+	alike, holders := map[vector.Digest]int64{}, int64(0)
+	for i, share := range voice.Shares(persons) {
+		alike[digests[i]] += share
+		holders += share
 	}
 	most := slices.Max(slices.Collect(maps.Values(alike)))
 	if 2*most <= holders && wary && (r.awaitsDownloads() || slices.ContainsFunc(r.peers, peer.isAwaitedWitness)) {
@@ -131,7 +139,11 @@ func (r *Round) compareDigests(last *peer) Decision {
 }
 
 func (r *Round) disagree(p *peer) Decision {
-	if r.disagreements++; r.disagreements < mostDisagreements {
+	r.disagreements++
+	for i := range r.peers {
+		r.peers[i].disagreed = r.peers[i].disagreed || r.peers[i].report.Result.Whole
+	}
+	if r.disagreements < mostDisagreements {
 		r.retry()
 		return Decision{}
 	}

@@ -8,7 +8,8 @@ import (
 // HandIn names a seat's contribution. The first one stands.
 func (r *Round) HandIn(i int, c allreduce.Contribution) {
 	if p := &r.peers[i]; !p.Known() {
-		if p.Contribution = c; p.state == Expected {
+		p.Contribution = c
+		if p.state == Expected {
 			p.state = Uploading
 		}
 	}
@@ -72,7 +73,8 @@ func (r *Round) Reject(i int, handIn allreduce.Contribution) bool {
 	if handIn != p.Contribution {
 		return false
 	}
-	if p.rejected = p.Known(); p.state != Dropped {
+	p.rejected = p.Known()
+	if p.state != Dropped {
 		r.drop(i)
 	}
 	return true

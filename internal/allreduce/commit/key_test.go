@@ -101,9 +101,9 @@ func mix(words ...uint64) (hash uint64) {
 }
 
 // A peer's disputes need no place in the key: all that they change in a round, its disagreements do too.
-// Whether it contradicts, whether the results are split, and whether the hand-ins were named, is only told to the conductor.
+// Whether it contradicts or has disagreed, whether the results are split, and whether the hand-ins were named, is only told to the conductor.
 func TestTheKeyCoversTheRound(t *testing.T) {
-	for i, want := range [...]int{20, 16} { // the codings show a refinement, and without early hand-ins a round is timed once it is started
+	for i, want := range [...]int{20, 17} { // the codings show a refinement, and without early hand-ins a round is timed once it is started
 		if fields := reflect.TypeOf(commit.Fields[i]); fields.NumField() != want {
 			t.Errorf("%v now has %d fields: see that world.key tells its states apart, and change the number here", fields, fields.NumField())
 		}

@@ -63,9 +63,9 @@ func (w *world) elect(planned layout) {
 		seats[i].ID, w.seats[i].due = id(i), searchDeadline
 	}
 	w.round = commit.New(plan, step, searchDeadline, seats[:])
-	w.round.Enlist(id(int(guest)))
+	w.round.Enlist(id(int(guest)), 0)
 	w.seats[guest].reduced = true
-	w.round.Enlist(id(int(phantom)))
+	w.round.Enlist(id(int(phantom)), 0)
 }
 
 func id(i int) uint64 { return uint64(i + 1) }

@@ -43,7 +43,7 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"a mirror is taken to copy what it has not been told to", "uploads.go", " || !mirror.report.Copies.Has(i)", "", "a single failure"},
 	{"one owner's report stands for all slices", "uploads.go", "u.complete && owner.reported", "!r.retrying && owner.reported", "has yet to arrive|past its due time"},
 	{"only the last slice's copies count", "uploads.go", "u.exposed.AddAll(mirror.report.LacksCopies)", "u.exposed = append(vector.Set{}, mirror.report.LacksCopies...)", "a single failure"},
-	{"a sender is blamed for an owner that cannot receive", "uploads.go", "; owner.serves() && owner.presence == Present {", "; true {", "not known to be late"},
+	{"a sender is blamed for an owner that cannot receive", "uploads.go", "if owner.serves() && owner.presence == Present {", "if true {", "not known to be late"},
 	{"the planner may admit after the close", "proposals.go", "p.state != Dropped || r.fixed ||", "p.state != Dropped ||", "into a closed membership"},
 	{"one holder is enough to close", "membership.go", "r.holders() >= 2", "r.holders() >= 1", "a single failure"},
 	{"the membership closes before all hand-ins are known", "membership.go", " && r.knowsHandIns()", "", "a single failure"},

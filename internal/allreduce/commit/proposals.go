@@ -49,7 +49,8 @@ func (r *Round) Admit(now time.Time, i int) bool {
 	if p.state != Dropped || r.fixed || i >= r.seats || p.revoked || p.rejected || r.isLate(now, i) {
 		return false
 	}
-	if p.state, p.presence = Expected, Present; p.Known() {
+	p.state, p.presence = Expected, Present
+	if p.Known() {
 		p.state = Uploading
 	}
 	r.retry()

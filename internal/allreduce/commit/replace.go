@@ -14,7 +14,8 @@ func (r *Round) Replace(now time.Time, i int, c allreduce.Contribution) {
 	if p.Contribution == c || p.rejected {
 		return
 	}
-	if p.Contribution = c; r.timed {
+	p.Contribution = c
+	if r.timed {
 		p.grace = max(p.grace, now.Sub(r.startedAt))
 	}
 	if p.state != Dropped {

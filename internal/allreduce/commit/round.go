@@ -41,8 +41,8 @@ const (
 
 // A Seat is a peer that may contribute.
 type Seat struct {
-	ID    uint64
-	Group int
+	ID, Person uint64
+	Group      int
 }
 
 // A Round is one step of one stage, as one leader sees it. It names peers by index: first the seats, then the guests.
@@ -77,6 +77,7 @@ type peer struct {
 	grace    time.Duration // beyond the deadline, whatever its terms
 
 	revoked, rejected bool
+	disagreed         bool
 	disputes          int  // how often its word on the result has stood against the others'
 	contradicts       bool // as it has in this attempt, and only it or an owner can be the cause
 
@@ -98,11 +99,11 @@ func New(plan, step uint64, deadline time.Duration, seats []Seat) *Round {
 }
 
 // Enlist returns a peer's index. One without a seat becomes a guest, which may own and mirror, and nothing else.
-func (r *Round) Enlist(id uint64) int {
+func (r *Round) Enlist(id, person uint64) int {
 	if i := slices.IndexFunc(r.peers, func(p peer) bool { return p.ID == id }); i >= 0 {
 		return i
 	}
-	r.peers = append(r.peers, peer{Seat: Seat{ID: id}, state: Dropped})
+	r.peers = append(r.peers, peer{Seat: Seat{ID: id, Person: person}, state: Dropped})
 	return len(r.peers) - 1
 }
 
@@ -132,6 +133,9 @@ func (p Peer) Confirms() (holds, onDisk bool) { return p.round.peers[p.index].co
 
 // Disputes counts the attempts that its word alone, or that of a minority, has cost.
 func (p Peer) Disputes() int { return p.round.peers[p.index].disputes }
+
+// HasDisagreed reports whether it had a whole result in any attempt that was given up for a disagreement.
+func (p Peer) HasDisagreed() bool { return p.round.peers[p.index].disagreed }
 
 // Contradicts reports whether it has disputed the attempt that is being given up, by its own fault or by an owner's.
 func (p Peer) Contradicts() bool { return p.round.peers[p.index].contradicts }
@@ -178,7 +182,8 @@ func (r *Round) retry() {
 	r.retrying, r.fixed, r.closed = true, false, false
 	for i := range r.peers {
 		p := &r.peers[i]
-		if p.holds, p.unheard, p.report.Result = false, false, (Result{}); p.state == Safe {
+		p.holds, p.unheard, p.report.Result = false, false, (Result{})
+		if p.state == Safe {
 			p.state = Delivered // it may have been safe only as part of those results
 		}
 	}

@@ -212,7 +212,7 @@ func TestWhatARevokedGuestHasReducedIsNotCommitted(t *testing.T) {
 // The members may have gone back to the result of an earlier attempt, or hold one that an earlier leader had it reduce.
 func TestAGuestThatNoLongerOwnsMayStillHaveReducedTheResult(t *testing.T) {
 	r := commit.New(plan, step, deadline, make([]commit.Seat, 3))
-	guest, member := r.Enlist(100), 0
+	guest, member := r.Enlist(100, 0), 0
 	announce := func(owner int) { r.Announce(origin, []allreduce.Slice{{Owner: owner, To: 1}}, nil) }
 	r.Start(origin)
 	announce(guest)
@@ -226,7 +226,7 @@ func TestAGuestThatNoLongerOwnsMayStillHaveReducedTheResult(t *testing.T) {
 	successor := commit.New(plan, step, deadline, make([]commit.Seat, 3))
 	successor.Resume(commit.Handover{Attempt: 1})
 	successor.Start(origin)
-	successor.Enlist(100)
+	successor.Enlist(100, 0)
 	for leader, r := range map[string]*commit.Round{"the first leader": r, "a successor": successor} {
 		if r.Revoke(guest); !r.IsRetrying() {
 			t.Errorf("%s keeps attempt %d", leader, r.Attempt())

@@ -95,7 +95,7 @@ var largeScopes = []scope{
 	{name: "fair with mirrors, two faults", begins: mirrored, mostFaults: 2},
 }
 
-// TestSearch tries every order of events in each scope, and checks the promises after each. scripts/search runs it in full.
+// TestSearch tries every order of events in each scope, and checks the promises after each. scripts/checks/search runs it in full.
 func TestSearch(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	scopes := quickScopes

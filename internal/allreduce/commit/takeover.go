@@ -79,7 +79,8 @@ func (r *Round) Resume(h Handover) {
 	r.codings, r.resultBits, r.refined = slices.Clone(h.Codings), h.ResultBits, h.Refined
 	for i, was := range h.Seats {
 		p := &r.peers[i]
-		if p.Contribution, p.rejected = was.Contribution, was.Rejected; was.Dropped {
+		p.Contribution, p.rejected = was.Contribution, was.Rejected
+		if was.Dropped {
 			p.state = Dropped
 		} else if p.Known() {
 			p.state = Delivered

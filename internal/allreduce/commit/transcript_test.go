@@ -57,7 +57,9 @@ func (s *transcript) open(size int) {
 	s.announce()
 }
 
-func (s *transcript) guests() (owner, mirror int) { return s.round.Enlist(100), s.round.Enlist(101) }
+func (s *transcript) guests() (owner, mirror int) {
+	return s.round.Enlist(100, 0), s.round.Enlist(101, 0)
+}
 
 func (s *transcript) announce() {
 	owner, mirror := s.guests()

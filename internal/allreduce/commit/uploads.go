@@ -18,7 +18,8 @@ func (r *Round) uploads() uploads {
 	for _, piece := range r.pieces {
 		owner, mirror := &r.peers[piece.Owner], r.mirrorOf(piece)
 		u.complete = u.complete && owner.reported && owner.serves()
-		if u.doubtful.AddAll(owner.report.LacksParts); owner.serves() && owner.presence == Present {
+		u.doubtful.AddAll(owner.report.LacksParts)
+		if owner.serves() && owner.presence == Present {
 			u.lacking.AddAll(owner.report.LacksParts)
 		}
 		if mirror != nil && mirror.reported {

@@ -39,7 +39,8 @@ func (p *Pool) butterfly(groups [][]int, others int) butterfly {
 				b.download = p.result / m.down
 			}
 			if m.owns {
-				if b.rate += m.up; m.up > b.best.up {
+				b.rate += m.up
+				if m.up > b.best.up {
 					b.best = *m
 				}
 			}

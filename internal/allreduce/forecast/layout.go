@@ -17,7 +17,8 @@ type Layout []allreduce.Piece
 // Slices lists the owners' ranges, and those of the mirrors with each mirror as the Owner.
 func (l Layout) Slices() (owners, mirrors []allreduce.Slice) {
 	for _, piece := range l {
-		if owners = extended(owners, piece.Slice); piece.Mirror != Nobody {
+		owners = extended(owners, piece.Slice)
+		if piece.Mirror != Nobody {
 			piece.Owner = piece.Mirror
 			mirrors = extended(mirrors, piece.Slice)
 		}

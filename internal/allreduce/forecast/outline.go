@@ -48,14 +48,16 @@ func (p *Pool) level(stages int) {
 	var owners []pooled
 	parts := 0.0
 	for _, m := range p.peers {
-		if parts += m.part; m.shared > 0 {
+		parts += m.part
+		if m.shared > 0 {
 			m.up, m.down = min(m.up, m.sharedUp), min(m.down, m.sharedDown)
 		}
 		if m.owns {
 			owners = append(owners, m)
 		}
 	}
-	if p.takes = math.Inf(1); len(owners) == 0 {
+	p.takes = math.Inf(1)
+	if len(owners) == 0 {
 		return
 	}
 	results, parts := float64(len(p.peers))/float64(stages)*p.result, parts/float64(stages)

@@ -135,7 +135,8 @@ func (f *Forecast) duties(copied []bool) []duty {
 		if d.owned == nil {
 			*d = duty{owned: make([]float64, len(groups)), unmirrored: make([]float64, len(groups)), copies: f.roomFor(copying, Uplink(piece.Owner))}
 		}
-		if d.owned[piece.Group] += share; piece.Mirror == Nobody {
+		d.owned[piece.Group] += share
+		if piece.Mirror == Nobody {
 			d.unmirrored[piece.Group] += share
 			continue
 		}

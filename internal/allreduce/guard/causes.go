@@ -27,6 +27,15 @@ func charge(record *pb.Guard_Record, causes []uint64) {
 	record.Causes = record.Causes[:min(len(record.Causes), max(mostCauses, len(causes)))]
 }
 
+// voiceOn is the person as whom a key bears witness against a peer. That peer's own person has no reason to frame it, so each of
+// their machines speaks for itself.
+func voiceOn(accused Peer, witness uint64) uint64 {
+	if witness == accused.Person {
+		return 0
+	}
+	return witness
+}
+
 // MainCause is the other key that could have caused most of what is held against one, or 0.
 func MainCause(record *pb.Guard_Record) uint64 {
 	if len(record.Causes) == 0 || 2*record.Causes[0].Charges <= record.Charges {

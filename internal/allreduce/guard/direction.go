@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // A gradient of the wrong sign has an honest size, and any one step's agreement is mostly noise. So it takes many steps to tell.
@@ -23,7 +24,7 @@ const (
 // agreements has the middle of the owners' words on each member, or nil. Its own counts only if there is no other: a slip in its
 // script does not make its peer lie.
 func agreements(peers []Peer) []*float32 {
-	words, own := make([][]float64, len(peers)), make([]*float32, len(peers))
+	words, own := make([]voice.Words, len(peers)), make([]*float32, len(peers))
 	for owner, p := range peers {
 		for _, part := range partsOf(p, len(peers)) {
 			switch cosine := max(-1, min(part.GetAgreement(), 1)); {
@@ -31,7 +32,7 @@ func agreements(peers []Peer) []*float32 {
 			case int(part.Seat) == owner:
 				own[owner] = &cosine
 			default:
-				words[part.Seat] = append(words[part.Seat], float64(cosine))
+				words[part.Seat].Add(p.Person, float64(cosine))
 			}
 		}
 	}
@@ -39,10 +40,10 @@ func agreements(peers []Peer) []*float32 {
 	for seat, p := range peers {
 		switch {
 		case !p.contributes():
-		case len(words[seat]) == 0:
+		case words[seat].Voices() == 0:
 			agreed[seat] = own[seat]
 		default:
-			agreed[seat] = new(float32(median(words[seat])))
+			agreed[seat] = new(float32(words[seat].Upper()))
 		}
 	}
 	return agreed
@@ -81,19 +82,20 @@ func steadiness(record *pb.Guard_Record) float64 {
 // so the member's own steadiness says how far below zero to look. A running mean alone would first have to forget the steps before the turn.
 func (s *Step) noteEvidence(peers []Peer, records []*pb.Guard_Record, agreed []*float32) {
 	const mostSteady, mostDeviations = 0.7, 3 // or one step could be enough
-	var all []float64
+	var all voice.Words
 	before := make([]float64, len(records))
 	for seat, record := range records {
-		if before[seat] = steadiness(record); agreed[seat] != nil {
+		before[seat] = steadiness(record)
+		if agreed[seat] != nil {
 			noteAgreement(record, float64(*agreed[seat]))
 		}
 		if record.Measured > 0 || peers[seat].contributes() {
-			all = append(all, steadiness(record))
+			all.Add(peers[seat].Person, steadiness(record))
 		}
 	}
-	right := max(0, min(median(all), mostSteady))
+	right, voices := max(0, min(all.Upper(), mostSteady)), all.Voices()
 	for seat, record := range records {
-		if len(all) < 3 || agreed[seat] == nil || record.AgreementSquared == 0 {
+		if voices < 3 || agreed[seat] == nil || record.AgreementSquared == 0 {
 			continue
 		}
 		wrong := -max(right, min(-before[seat], mostSteady))

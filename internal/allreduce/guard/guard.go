@@ -5,7 +5,7 @@
 // Across steps, alarms add up, and a key with too many is suspended. What honest work can look like only names a suspect,
 // and the run pauses if the loss keeps rising beside one, or beside a member that is too heavy for the rest to check.
 //
-// Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
+// Every comparison is with the middle of the stage, so no person moves the standard alone. All that must outlive a step
 // is in its receipt. Journals 117, 118, 151, 152, 335 and 560 have the trials behind the figures.
 package guard
 
@@ -25,10 +25,10 @@ const leastNorm = 1.0 / (1 << 40)
 
 // A Peer is one that has a part in the step, be it only as an owner. Measures name peers by their place in the list.
 type Peer struct {
-	ID       uint64
-	Name     string
-	IsMember bool
-	Group    int
+	ID, Person uint64
+	Name       string
+	IsMember   bool
+	Group      int
 	// Weight, Norm, the Loss if it has one, and the number of Microbatches in its gradient are its own word.
 	Weight, Norm float64
 	Loss         *float32
@@ -127,16 +127,12 @@ func (s *Step) Wild(peers []Peer) (wild []admission.Rejection) {
 // LeaveOut notes that a member's hand-in does not count, be it wild or absurd. Its offence, if it names one, is an alarm.
 func (s *Step) LeaveOut(r admission.Rejection) { s.leftOut[r.Seat] = r.Offence }
 
-// median is the upper one, so that in a tie the larger half is the standard and nobody is too large. Of nothing it is 0.
-func median(values []float64) float64 { return ranked(values, len(values)/2) }
-
-func lowerMedian(values []float64) float64 { return ranked(values, (len(values)-1)/2) }
-
-func ranked(values []float64, rank int) float64 {
+// median is for figures that are no votes. Of those that are, the standard is the upper median, so that in a tie nobody is too large.
+func median(values []float64) float64 {
 	if len(values) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(values))[rank]
+	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
 const (

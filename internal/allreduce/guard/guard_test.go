@@ -26,6 +26,7 @@ type volunteer struct {
 	samples, claims float64 // it claims its samples, if the latter is 0
 	loss            *float32
 	owns            bool
+	person          uint64
 	gradient        func(values []float32)
 	norm            func(norm float64) float64
 	mean            func(values []float32)
@@ -92,7 +93,7 @@ func (s *stage) handIn() (peers []guard.Peer, gradients [][]float32) {
 		if v.gradient != nil {
 			v.gradient(values)
 		}
-		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values), Loss: v.loss, Sources: v.sources, IsPipelined: s.isPipelined}
+		p := guard.Peer{ID: uint64(seat + 1), Person: v.person, Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values), Loss: v.loss, Sources: v.sources, IsPipelined: s.isPipelined}
 		if v.isIdle {
 			p.Weight, p.Norm, p.Loss = 0, 0, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // Norms and angles cannot tell a flipped sign from other data, but the losses can tell what either does to the model. Honest
@@ -51,23 +52,24 @@ func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record
 // middleOf is the median of the members' losses. If most tell none, or 0, their norms stand in: those grow too as a model is ruined,
 // but so do honest ones beside other data, so they must grow as far as would raise an alarm.
 func middleOf(peers []Peer) (value float64, isOfNorms, isKnown bool) {
-	var losses, norms []float64
-	members := 0
+	var losses, norms voice.Words
+	var tellers voice.Poll
 	for _, p := range peers {
 		if !p.contributes() {
 			continue
 		}
-		if members++; tellsLoss(p) {
-			losses = append(losses, float64(*p.Loss))
+		tellers.Add(p.Person, tellsLoss(p))
+		if tellsLoss(p) {
+			losses.Add(p.Person, float64(*p.Loss))
 		}
 		if p.Norm > leastNorm && p.Norm <= math.MaxFloat32/blockSteps {
-			norms = append(norms, p.Norm)
+			norms.Add(p.Person, p.Norm)
 		}
 	}
-	if losses != nil && (2*len(losses) >= members || peers[0].IsPipelined) {
-		return median(losses), false, true
+	if losses.Voices() > 0 && (tellers.Half() || peers[0].IsPipelined) {
+		return losses.Upper(), false, true
 	}
-	return lowerMedian(norms), true, norms != nil
+	return norms.Lower(), true, norms.Voices() > 0
 }
 
 func tellsLoss(p Peer) bool {
@@ -126,7 +128,8 @@ func noteSway(peers []Peer, records []*pb.Guard_Record, w weighing) {
 		if found := w.members[seat]; p.IsPipelined && found.hasSize {
 			pulls[seat] = p.Weight * math.Exp(found.logNorm)
 		}
-		if all += pulls[seat]; p.IsMember {
+		all += pulls[seat]
+		if p.IsMember {
 			members++
 		}
 	}

@@ -84,7 +84,8 @@ func (m *Meter) AddResult(share Share, own, result []float32) {
 		m.results = map[Share]sliceSums{}
 	}
 	sums := m.results[share]
-	if sums.chunks++; squares > 0 {
+	sums.chunks++
+	if squares > 0 {
 		sums.reaches += max(-mostReach, min(dot(own, result)/squares, mostReach))
 	}
 	m.results[share] = sums

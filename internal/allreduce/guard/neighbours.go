@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // In a pipeline, a member's neighbours count its microbatches, and their trainers measure what it sends them.
@@ -12,7 +13,7 @@ import (
 // A Sighting is one neighbour's word.
 type Sighting struct {
 	*pb.Sighting
-	Witness uint64
+	Witness, Person uint64
 }
 
 // microbatchesSeen goes by the side that has seen more, as witnesses may have died or may keep silent.
@@ -24,28 +25,30 @@ func microbatchesSeen(p Peer) float64 {
 	return max(seen[false], seen[true])
 }
 
-// weightPerMicrobatch is 0 unless most members have been seen at work. It goes by their own counts, so that each key has one voice.
+// weightPerMicrobatch is 0 unless most members have been seen at work. It goes by their own counts, so that each person has one voice.
 func (s *Step) weightPerMicrobatch(peers []Peer) float64 {
-	var worths []float64
-	members := 0
+	var worths voice.Words
+	var seen voice.Poll
 	for _, p := range peers {
-		if p.contributes() {
-			members++
+		if !p.contributes() {
+			continue
 		}
-		if p.contributes() && p.Microbatches > 0 && microbatchesSeen(p) > 0 {
-			worths = append(worths, p.Weight/float64(p.Microbatches))
+		isSeen := p.Microbatches > 0 && microbatchesSeen(p) > 0
+		seen.Add(p.Person, isSeen)
+		if isSeen {
+			worths.Add(p.Person, p.Weight/float64(p.Microbatches))
 		}
 	}
-	if 2*len(worths) <= members {
+	if !seen.Most() {
 		return 0
 	}
-	if len(worths) == 2 && s.last.GetPerMicrobatch() > 0 { // the steps before break the tie
-		worths = append(worths, float64(s.last.PerMicrobatch))
+	if worths.Voices() == 2 && s.last.GetPerMicrobatch() > 0 { // the steps before break the tie
+		worths.BreakTie(float64(s.last.PerMicrobatch))
 	}
-	if len(worths) < 3 {
+	if worths.Voices() < 3 {
 		return 0
 	}
-	return lowerMedian(worths)
+	return worths.Lower()
 }
 
 // SightingsBy has what one peer says of the neighbours that send it activations, or gradients: once for each.

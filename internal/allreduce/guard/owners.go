@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // Whatever its weight, a member's values are expected to reach along the true mean by just its length. If most members find that
@@ -184,17 +185,23 @@ func NamesOf(peers []Peer, seats []int) string {
 	return fmt.Sprintf("%q", names)
 }
 
-// A seenNorm is the sum of the squares that owners have seen of a member, and the most that any one other has.
+// A seenNorm is the sum of the squares that owners have seen of a member, and the most that any one other person has.
 type seenNorm struct{ all, largest float64 }
 
 func partNorms(peers []Peer) []seenNorm {
-	seen := make([]seenNorm, len(peers))
+	seen, byPerson := make([]seenNorm, len(peers)), map[[2]uint64]float64{}
 	for owner, p := range peers {
 		for _, part := range partsOf(p, len(peers)) {
 			n, squares := &seen[part.Seat], float64(part.Norm)*float64(part.Norm)
-			if n.all += squares; int(part.Seat) != owner {
-				n.largest = max(n.largest, squares)
+			n.all += squares
+			if int(part.Seat) == owner {
+				continue
 			}
+			if pair := [2]uint64{voiceOn(peers[part.Seat], p.Person), uint64(part.Seat)}; pair[0] != 0 {
+				byPerson[pair] += squares
+				squares = byPerson[pair]
+			}
+			n.largest = max(n.largest, squares)
 		}
 	}
 	return seen
@@ -224,18 +231,19 @@ func (s *Step) meanNorm(peers []Peer) (mean float64) {
 
 // resultNorm is what the middle one of its holders has measured.
 func resultNorm(peers []Peer) (norm float64, largestChunk int) {
-	var squares, chunks []float64
+	var squares, chunks voice.Words
 	for _, p := range peers {
 		if p.IsMember && p.Norms.GetResultSquares() > 0 {
-			squares, chunks = append(squares, p.Norms.ResultSquares), append(chunks, float64(p.Norms.LargestChunk))
+			squares.Add(p.Person, p.Norms.ResultSquares)
+			chunks.Add(p.Person, float64(p.Norms.LargestChunk))
 		}
 	}
-	return math.Sqrt(lowerMedian(squares)), int(median(chunks))
+	return math.Sqrt(squares.Lower()), int(chunks.Upper())
 }
 
 // A vote is one member's reach in an owner's slices, and its usual one in the others'.
 type vote struct {
-	id                       uint64
+	id, person               uint64
 	weight, reach, elsewhere float64
 }
 
@@ -260,16 +268,16 @@ func objectedTo(peers []Peer, isMoved bool, proofs []proof) (accused []accusatio
 		}
 		for _, slice := range ofOthers(measured, seat, len(peers)) {
 			reach := float64(slice.Reach)
-			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.ID, p.Weight, reach, elsewhere}), append(reaches[slice.Seat], reach)
+			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.ID, p.Person, p.Weight, reach, elsewhere}), append(reaches[slice.Seat], reach)
 		}
 	}
 	for seat, p := range peers {
-		objectors, isWeighty := mostObject(votes[seat], p.Weight)
+		objectors, voices, isWeighty := mostObject(votes[seat], p)
 		switch {
-		case proofs[seat] == addsUp && (len(objectors) < 2 || !isWeighty): // an owner can fit its own word to a lie, so more than that still count
-		case len(objectors) == 1: // which may send other parts the second time
+		case proofs[seat] == addsUp && (voices < 2 || !isWeighty): // an owner can fit its own word to a lie, so more than that still count
+		case voices == 1: // which may send other parts the second time
 			accused = append(accused, accusation{seat: seat, causes: objectors})
-		case len(objectors) > 1:
+		case voices > 1:
 			accused = append(accused, accusation{seat: seat})
 		}
 	}
@@ -277,9 +285,9 @@ func objectedTo(peers []Peer, isMoved bool, proofs []proof) (accused []accusatio
 	return accused
 }
 
-// mostObject lists the objectors if they have most of the votes, by number and by weight. Unless they are weighty, a heavy owner's
-// own part may rightly prevail.
-func mostObject(votes []vote, ownersWeight float64) (objectors []uint64, isWeighty bool) {
+// mostObject lists the objectors if they have most of the votes, by person and by weight, and counts their voices. Unless they are weighty,
+// a heavy owner's own part may rightly prevail.
+func mostObject(votes []vote, owner Peer) (objectors []uint64, voices int, isWeighty bool) {
 	var weight, reach, objected float64
 	for _, v := range votes {
 		weight, reach = weight+v.weight, reach+v.weight*v.reach
@@ -288,15 +296,19 @@ func mostObject(votes []vote, ownersWeight float64) (objectors []uint64, isWeigh
 	if 2*reach > weight { // one member's large values there may be why the rest fall short, but not why they point the other way
 		least = -leastReach
 	}
+	var poll voice.Poll
+	var persons []uint64
 	for _, v := range votes {
-		if v.reach < least*v.elsewhere && v.elsewhere > leastReach {
-			objectors, objected = append(objectors, v.id), objected+v.weight
+		objects := v.reach < least*v.elsewhere && v.elsewhere > leastReach
+		poll.Add(v.person, objects)
+		if objects {
+			objectors, persons, objected = append(objectors, v.id), append(persons, voiceOn(owner, v.person)), objected+v.weight
 		}
 	}
-	if 2*len(objectors) <= len(votes) || 2*objected <= weight {
-		return nil, false
+	if !poll.Most() || 2*objected <= weight {
+		return nil, 0, false
 	}
-	return objectors, 3*objected >= weight+ownersWeight
+	return objectors, voice.Count(persons...), 3*objected >= weight+owner.Weight
 }
 
 // partsOf has what an owner says of peers that exist, once for each.

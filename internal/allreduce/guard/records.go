@@ -57,7 +57,8 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
 		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
-		if records[seat], measures[seat].Agreement = record, agreed[seat]; found.hasSize && w.hasStandard {
+		records[seat], measures[seat].Agreement = record, agreed[seat]
+		if found.hasSize && w.hasStandard {
 			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
 		}
 		switch {
@@ -138,7 +139,8 @@ func noteSound(record *pb.Guard_Record, weight float64, found finding) {
 		record.LogSize = toward(record.LogSize, max(math.Log(leastSize), found.logSize), part)
 		record.LogNorm = new(toward(*cmp.Or(record.LogNorm, new(float32(found.logNorm))), found.logNorm, part))
 	}
-	if record.Alarms *= fading; record.Alarms < faded {
+	record.Alarms *= fading
+	if record.Alarms < faded {
 		record.Alarms = 0
 	}
 }
@@ -149,7 +151,8 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
 		record.Charges, record.Causes = 0, nil
 	}
-	if record.SeatedStep = 0; IsSuspect(record) {
+	record.SeatedStep = 0
+	if IsSuspect(record) {
 		record.SeatedStep = s.number
 	}
 	switch {

@@ -1,15 +1,17 @@
 package guard
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
-// A neighbour can make any sighting up. So each alarm for wild values takes the words of two neighbours on the same side, and no word
+// A neighbour can make any sighting up. So each alarm for wild values takes the words of two persons' neighbours on the same side, and no word
 // counts twice. Whichever key lies, an honest one has then seen wild values in as many steps as there are alarms (journal 231).
 
 const (
@@ -30,6 +32,16 @@ type sender struct {
 	lower, upper float64
 }
 
+func (one sender) noteWitnesses(persons map[uint64]uint64) {
+	for _, word := range one.words {
+		persons[word.Witness] = voiceOn(one.Peer, word.Person)
+	}
+}
+
+func areOne(witnesses map[uint64]uint64) bool {
+	return voice.Count(slices.Collect(maps.Values(witnesses))...) < 2
+}
+
 type wildSender struct {
 	seat   int
 	causes []uint64
@@ -40,14 +52,14 @@ type wildSender struct {
 func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []wildSender) {
 	senders := sendersOf(peers, backward)
 	sizes := standardSizes(senders, last)
-	if len(sizes) == 0 {
+	if sizes.Voices() == 0 {
 		return proto.CloneOf(last), nil
 	}
 	if busy := busyUpTo(senders, math.Inf(1)); s.isLoneLeap(peers, busy, last) {
 		usual = proto.CloneOf(last)
 		return usual, s.hearOfLeap(usual, busy[0], backward)
 	}
-	middle, tolerated := median(sizes), tolerance(last)
+	middle, tolerated := sizes.Upper(), tolerance(last)
 	usual = passedOn(senders, middle, last)
 	usual.Step, usual.Complaints = s.number, slices.DeleteFunc(slices.Clone(last.GetComplaints()), s.hasLapsed)
 	if last != nil && restsOnOneKey(senders, middle) {
@@ -65,7 +77,12 @@ func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual 
 
 // hearOfWild returns the sender if two neighbours have now said that it is wild, and else notes a complaint.
 func (s *Step) hearOfWild(usual *pb.Guard_Usual, one sender, backward bool) []wildSender {
-	if earlier := takeComplaint(usual, one.ID); len(one.words) == 1 && (earlier == nil || earlier.Witness == one.words[0].Witness) {
+	witnesses := map[uint64]uint64{} // with their persons
+	if earlier := takeComplaint(usual, one.ID); earlier != nil {
+		witnesses[earlier.Witness] = earlier.Person
+	}
+	one.noteWitnesses(witnesses)
+	if areOne(witnesses) {
 		s.complain(usual, one)
 		return nil
 	}
@@ -88,7 +105,7 @@ func (s *Step) hearOfLeap(usual *pb.Guard_Usual, one sender, backward bool) []wi
 }
 
 func (s *Step) complain(usual *pb.Guard_Usual, one sender) {
-	usual.Complaints = append(usual.Complaints, &pb.Guard_Complaint{Sender: one.ID, Witness: one.words[0].Witness, Step: s.number})
+	usual.Complaints = append(usual.Complaints, &pb.Guard_Complaint{Sender: one.ID, Witness: one.words[0].Witness, Person: voiceOn(one.Peer, one.words[0].Person), Step: s.number})
 }
 
 // lastWildStep is that of a sender's open complaint, or else of an alarm for wild values that has yet to fade, or 0.
@@ -146,13 +163,15 @@ func (s *Step) isUncleared(next *pb.Guard, p Peer) bool {
 func sendersOf(peers []Peer, backward bool) (senders []sender) {
 	for seat, p := range peers {
 		one := sender{Peer: p, seat: seat}
-		var sizes []float64
+		var sizes voice.Words
 		for _, word := range p.Sightings {
 			if word.Backward == backward && word.Measured > 0 {
-				one.words, sizes = append(one.words, word), append(sizes, meanLogSize(word))
+				one.words = append(one.words, word)
+				sizes.Add(word.Person, meanLogSize(word))
 			}
 		}
-		if one.lower, one.upper = lowerMedian(sizes), median(sizes); sizes != nil {
+		one.lower, one.upper = sizes.Lower(), sizes.Upper()
+		if one.words != nil {
 			senders = append(senders, one)
 		}
 	}
@@ -161,10 +180,10 @@ func sendersOf(peers []Peer, backward bool) (senders []sender) {
 
 // standardSizes are those whose median is the standard. A peer that says it was idle does not set it, as one witness could make up
 // a majority of those. It is still judged, as it may be the liar.
-func standardSizes(senders []sender, last *pb.Guard_Usual) []float64 {
+func standardSizes(senders []sender, last *pb.Guard_Usual) voice.Words {
 	sizes := sizesOf(busyUpTo(senders, math.Inf(1)))
-	if len(sizes) == 2 && last != nil { // the step before breaks the tie
-		sizes = append(sizes, float64(last.LogSize))
+	if sizes.Voices() == 2 && last != nil { // the step before breaks the tie
+		sizes.BreakTie(float64(last.LogSize))
 	}
 	return sizes
 }
@@ -173,22 +192,20 @@ func busyUpTo(senders []sender, logSize float64) []sender {
 	return slices.DeleteFunc(slices.Clone(senders), func(one sender) bool { return one.IsIdle || one.upper > logSize })
 }
 
-func sizesOf(senders []sender) (sizes []float64) {
+func sizesOf(senders []sender) (sizes voice.Words) {
 	for _, one := range senders {
-		sizes = append(sizes, one.upper)
+		sizes.Add(one.Person, one.upper)
 	}
 	return sizes
 }
 
 // restsOnOneKey reports whether a single sender or witness has made the standard so low. It could make all the others look wild.
 func restsOnOneKey(senders []sender, middle float64) bool {
-	low, witnesses := busyUpTo(senders, middle), map[uint64]bool{}
+	low, witnesses := busyUpTo(senders, middle), map[uint64]uint64{}
 	for _, one := range low {
-		for _, word := range one.words {
-			witnesses[word.Witness] = true
-		}
+		one.noteWitnesses(witnesses)
 	}
-	return min(len(low), len(witnesses)) < 2
+	return len(low) < 2 || areOne(witnesses)
 }
 
 // passedOn is what is usual after a step, by the senders that are not wild.
@@ -204,7 +221,7 @@ func passedOn(senders []sender, middle float64, last *pb.Guard_Usual) *pb.Guard_
 			spreads = append(spreads, math.Sqrt(max(0, squares)))
 		}
 	}
-	middle = median(sizesOf(sound)) // or the step before could stay the middle for good
+	middle = sizesOf(sound).Upper() // or the step before could stay the middle for good
 	spread := median(spreads)
 	if last != nil { // a limit is for the next step, so how far the steps are apart counts too
 		spread = math.Hypot(spread, middle-float64(last.LogSize))

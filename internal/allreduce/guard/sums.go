@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // A result's digest draws some chunks. Every member sketches how far its own part is from the result there, and the conductor
@@ -41,7 +42,8 @@ func commonDraw(peers []Peer, result Result) []uint32 {
 			draws = append(draws, p.Measures.GetDrawn())
 		}
 	}
-	if draws = slices.CompactFunc(draws, slices.Equal); len(draws) != 1 || len(draws[0]) <= len(stretches) {
+	draws = slices.CompactFunc(draws, slices.Equal)
+	if len(draws) != 1 || len(draws[0]) <= len(stretches) {
 		return stretches
 	}
 	return append(stretches, draws[0][len(stretches):]...)
@@ -99,7 +101,8 @@ func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 			t := tallies[seat]
 			switch most := 1 + chance/math.Sqrt(t.chunks); {
 			case t.errors > most*t.chunks:
-				if proofs[seat] = refuted; relative > worst {
+				proofs[seat] = refuted
+				if relative > worst {
 					worst, worstOwners = relative, owners
 				}
 			case isComplete && most*result.Noise < telling:
@@ -121,7 +124,8 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 		if !p.contributes() {
 			continue
 		}
-		if total += p.Weight; len(p.Measures.GetResiduals()) >= chunks*(1+sketchValues) {
+		total += p.Weight
+		if len(p.Measures.GetResiduals()) >= chunks*(1+sketchValues) {
 			members, groups, heard = append(members, p), max(groups, p.Group+1), heard+p.Weight*p.Norm*p.Norm
 		} else {
 			isComplete, unheard = false, unheard+p.Weight*p.Weight*(p.Norm*p.Norm+whole*whole)
@@ -136,9 +140,9 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 	}
 	for chunk := range chunks {
 		first := chunk * (1 + sketchValues)
-		var norms []float64
+		var norms voice.Words
 		for _, p := range members {
-			norms = append(norms, float64(p.Measures.Residuals[first]))
+			norms.Add(p.Person, float64(p.Measures.Residuals[first]))
 		}
 		var off, ofMembers, ofGroups float64
 		for i := first + 1; i <= first+sketchValues; i++ {
@@ -153,7 +157,7 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 			}
 			off += mean * mean
 		}
-		norm := lowerMedian(norms)
+		norm := norms.Lower()
 		expected := noise*(norm*norm+ofGroups) + rounding*(norm*norm+ofMembers) + leastNorm*leastNorm
 		if !isComplete { // the chunk has as much of the silent members' squares as of the others'
 			expected += unheard / total / heard * (norm*norm + ofMembers)

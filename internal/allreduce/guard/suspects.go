@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // A name is given on evidence, and taken back only on as much to the contrary. So it lasts while the conduct does.
@@ -59,19 +60,20 @@ func (w weighing) findSurpluses(peers []Peer) {
 	const heavy, most = 1.5, 2 * math.Ln2
 	energy := func(seat int) float64 { return math.Log(peers[seat].Weight) + 2*w.members[seat].logNorm }
 	var seats []int
-	var weights, energies []float64
+	var weights, energies voice.Words
 	for seat, p := range peers {
 		if w.members[seat].hasSize && !p.IsPipelined {
-			seats, weights = append(seats, seat), append(weights, p.Weight)
+			seats = append(seats, seat)
+			weights.Add(p.Person, p.Weight)
 		}
 	}
-	middle := lowerMedian(weights)
+	middle := weights.Lower()
 	for _, seat := range seats {
 		if heft := peers[seat].Weight / middle; heft <= heavy && heft >= 1/heavy {
-			energies = append(energies, energy(seat))
+			energies.Add(peers[seat].Person, energy(seat))
 		}
 	}
-	usual := (lowerMedian(energies) + median(energies)) / 2
+	usual := (energies.Lower() + energies.Upper()) / 2
 	for _, seat := range seats {
 		if heft := peers[seat].Weight / middle; heft > heavy {
 			w.members[seat].surplus = max(-most, min(energy(seat)-usual-math.Log(1+w.agreement*(heft-1)), most))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // The mean gradient of w samples has a squared norm of about S + N/w, of signal and noise. So a lighter member's may be larger
@@ -70,7 +71,7 @@ func (f finding) alarm() pb.Offence {
 
 func (s *Step) weigh(peers []Peer) weighing {
 	w := weighing{members: make([]finding, len(peers))}
-	var weights, energies []float64
+	var weights, energies voice.Words
 	for seat, p := range peers {
 		found := &w.members[seat]
 		norm := max(p.Norm, s.norms[seat])
@@ -78,28 +79,32 @@ func (s *Step) weigh(peers []Peer) weighing {
 		found.isRefuted, found.isHearsay = norm > p.Norm, s.isHearsay && norm > p.Norm
 		if p.contributes() && norm > leastNorm {
 			found.hasSize, found.logNorm = true, math.Log(norm)
-			weights, energies = append(weights, p.Weight), append(energies, math.Log(p.Weight)+2*found.logNorm)
+			weights.Add(p.Person, p.Weight)
+			energies.Add(p.Person, math.Log(p.Weight)+2*found.logNorm)
 		}
 	}
 	// The step before breaks a tie. It cannot tell a lone gradient's slip from a true spike, so it speaks only against a suspect's.
 	hasIdle := slices.ContainsFunc(peers, func(p Peer) bool { return p.IsMember && p.IsPipelined && (p.Weight == 0 || p.Norm <= leastNorm) })
 	isSuspect := func(p Peer) bool { return p.contributes() && s.records[p.ID].GetAlarms() > 1 }
-	for len(weights) < 3 && s.last.GetWeight() > 0 && (len(weights) == 2 || (hasIdle && slices.ContainsFunc(peers, isSuspect))) {
+	for weights.Voices() < 3 && s.last.GetWeight() > 0 && (weights.Voices() == 2 || (hasIdle && slices.ContainsFunc(peers, isSuspect))) {
 		weight := float64(s.last.Weight)
-		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(s.last.Gradients.GetLogSize()))
+		weights.BreakTie(weight)
+		energies.BreakTie(math.Log(weight) + 2*float64(s.last.Gradients.GetLogSize()))
 	}
-	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
-	w.lowerLogEnergy = lowerMedian(energies)
-	if w.peak = w.logNorm(); s.last != nil && s.last.PeakLogNorm != nil {
+	w.weight, w.logEnergy, w.hasStandard = weights.Upper(), energies.Upper(), weights.Voices() >= 3
+	w.lowerLogEnergy = energies.Lower()
+	w.peak = w.logNorm()
+	if s.last != nil && s.last.PeakLogNorm != nil {
 		w.peak = float64(*s.last.PeakLogNorm)
 	}
 	w.isUnwitnessed = hasIdle && !w.hasStandard
 	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
 	w.findSurpluses(peers)
+	shares := sharesOf(peers)
 	for seat, agreement := range agreements(peers) {
 		if p, found := peers[seat], &w.members[seat]; p.contributes() && w.hasStandard {
-			found.mayBeNew = !p.IsPipelined && !found.isRefuted && !hasLikeLoss(p, peers)
+			found.mayBeNew = !p.IsPipelined && !found.isRefuted && !hasLikeLoss(p, peers, shares)
 			s.judge(found, w, p)
 			if record := s.records[p.ID]; found.offence != pb.Offence_OFFENCE_UNSPECIFIED {
 				// A key that may have been framed is not suspended for its alarms, but its gradients are no better for that.
@@ -143,7 +148,8 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 		energy = math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
 	}
 	excess := found.logSize - w.ownLogSize(*found, p, record)
-	if found.logLeap = excess; record.GetSteps() > 0 && record.LogNorm != nil && found.logSize <= w.mostLogSize()+tolerated {
+	found.logLeap = excess
+	if record.GetSteps() > 0 && record.LogNorm != nil && found.logSize <= w.mostLogSize()+tolerated {
 		found.logLeap = min(excess, found.logNorm-float64(*record.LogNorm)) // it is no fault that the others' have shrunk
 	}
 	if found.hasSize && excess > tolerated && found.logLeap > math.Log(largeSize) {
@@ -165,17 +171,28 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	found.oddity = s.oddity(*found, w, record, isOdd)
 }
 
+// sharesOf has, by seat, the part of a voice that each contributor has.
+func sharesOf(peers []Peer) []int64 {
+	persons := make([]uint64, len(peers))
+	for seat, p := range peers {
+		if p.contributes() {
+			persons[seat] = p.Person
+		}
+	}
+	return voice.Shares(persons)
+}
+
 // hasLikeLoss reports whether most of the others have about the same loss as a member. Nothing else tells noise or a wrong scale
 // from a turn to other data, which has the same sizes and agreements (journal 460).
-func hasLikeLoss(p Peer, peers []Peer) bool {
-	lead := 0
-	for _, other := range peers {
+func hasLikeLoss(p Peer, peers []Peer, shares []int64) bool {
+	var lead int64
+	for seat, other := range peers {
 		switch {
 		case other.ID == p.ID || !other.contributes():
 		case p.Loss != nil && other.Loss != nil && math.Abs(float64(*p.Loss-*other.Loss)) < nearLoss*math.Abs(float64(*p.Loss+*other.Loss)):
-			lead++
+			lead += shares[seat]
 		default:
-			lead--
+			lead -= shares[seat]
 		}
 	}
 	return lead > 0
@@ -206,25 +223,25 @@ func (w weighing) peakAfter(last *pb.Guard) *float32 {
 
 // usualAgreement is from 0 to 1, and is 1 until some member has been measured.
 func (s *Step) usualAgreement(peers []Peer) float64 {
-	var agreements []float64
+	var agreements voice.Words
 	for _, p := range peers {
 		if record := s.records[p.ID]; p.contributes() && record.GetMeasured() > 0 {
-			agreements = append(agreements, float64(record.Agreement))
+			agreements.Add(p.Person, float64(record.Agreement))
 		}
 	}
-	if agreements == nil {
+	if agreements.Voices() == 0 {
 		return 1
 	}
-	return max(0, median(agreements))
+	return max(0, agreements.Upper())
 }
 
 // standardAfter gives the next step the usual size, the weight that goes with it, and the spread.
 func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, float32) {
-	var logNorms, deviations []float64
+	var logNorms, deviations voice.Words
 	var sound, logNorm, logWeight float64
 	for seat, found := range w.members {
 		if found.hasSize && !found.wasAlarming {
-			logNorms = append(logNorms, found.logNorm)
+			logNorms.Add(peers[seat].Person, found.logNorm)
 		}
 		if found.hasSize && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
 			sound, logNorm, logWeight = sound+1, logNorm+found.logNorm, logWeight+math.Log(peers[seat].Weight)
@@ -233,21 +250,21 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 	if sound == 0 || (w.isUnwitnessed && last.GetWeight() > 0) {
 		return last.GetGradients(), last.GetWeight()
 	}
-	usualNorm := median(logNorms)
+	usualNorm := logNorms.Upper()
 	for seat, found := range w.members {
 		if found.hasSize && !found.wasAlarming { // from what it would be if all were signal, or all noise
 			energy := math.Log(peers[seat].Weight) + 2*found.logNorm - w.logEnergy
-			deviations = append(deviations, min(math.Abs(found.logNorm-usualNorm), math.Abs(energy)/2))
+			deviations.Add(peers[seat].Person, min(math.Abs(found.logNorm-usualNorm), math.Abs(energy)/2))
 		}
 	}
-	spread := median(deviations)
-	switch len(deviations) {
+	spread := deviations.Upper()
+	switch deviations.Voices() {
 	case 2:
 		spread = min(spread, 2*float64(cmp.Or(last.GetGradients().GetSpread(), 1))) / 2 // either may be the wild one
 	case 3:
 		spread *= 1.5 // the middle one's is 0
 	}
-	return usualAfter(last.GetGradients(), logNorm/sound, spread, max(0, len(deviations)-1)), float32(math.Exp(logWeight / sound))
+	return usualAfter(last.GetGradients(), logNorm/sound, spread, max(0, deviations.Voices()-1)), float32(math.Exp(logWeight / sound))
 }
 
 // outliersAfter follows the part of the gradients that are large, but raise no alarm.
@@ -255,7 +272,8 @@ func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	var large, all float64
 	for _, found := range w.members {
 		if found.hasSize && w.hasStandard && !found.wasAlarming && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
-			if all++; found.logSize > math.Log(largeSize) {
+			all++
+			if found.logSize > math.Log(largeSize) {
 				large++
 			}
 		}

@@ -47,7 +47,8 @@ func (b *blend) compute(on *bench, read func(t *term, pass int) ([]byte, bool)) 
 		for i := range b.terms {
 			t := &b.terms[i]
 			data, ok := read(t, pass)
-			if b.ok = ok && (b.isCopy || on.mean.Add(t.coder, data, t.weight)); !b.ok {
+			b.ok = ok && (b.isCopy || on.mean.Add(t.coder, data, t.weight))
+			if !b.ok {
 				return
 			}
 			if b.isCopy {
@@ -80,7 +81,8 @@ func (b *blend) gather(j *Job) bool {
 		b.made[pass] = j.room(b.began.Layout.In(b.coder.Bits).Size(b.chunk))
 		for i := range b.terms {
 			t := &b.terms[i]
-			if t.data[pass] = j.room(b.began.Layout.In(t.coder.Bits).Size(b.chunk)); t.isOwn() {
+			t.data[pass] = j.room(b.began.Layout.In(t.coder.Bits).Size(b.chunk))
+			if t.isOwn() {
 				continue
 			}
 			data, ok := b.s.stored(t.key)
@@ -149,14 +151,16 @@ type combination struct {
 }
 
 func (c *combination) run(j *Job) {
-	if c.blend.run(j); c.ok {
+	c.blend.run(j)
+	if c.ok {
 		c.unpacking.run(j, c.made[0])
 	}
 }
 
 func (c *combination) end() {
 	s, t := c.s, task{c.group, c.chunk}
-	switch delete(s.busy, t); {
+	delete(s.busy, t)
+	switch {
 	case !c.stands():
 		s.tasks = append(s.tasks, t)
 	case c.ok:

@@ -186,7 +186,8 @@ func (s *step) norms() *pb.Norms {
 	largest := 0.0
 	for chunk := range s.Layout.Chunks() {
 		sum := s.resultSquares[chunk]
-		if t.ResultSquares += sum; largest >= 0 && !(sum <= largest) { // the first NaN stands
+		t.ResultSquares += sum
+		if largest >= 0 && !(sum <= largest) { // the first NaN stands
 			largest, t.LargestChunk = sum, uint32(chunk)
 		}
 	}

@@ -286,9 +286,19 @@ func (a *cache) isRecent(step uint64, steps int64) bool {
 
 func (a *cache) isPinned(r *Result) bool { return r == a.lent || (r.restored && a.keepsRestored) }
 
+// A disk should have room for so many more vectors and states: for a round, and for the next saves.
+const roomVectors, roomStates = 16, 2
+
+// RoomBytes is what should stay free on the disk.
+func (m *Member) RoomBytes() int64 {
+	if m.step == nil {
+		return 0
+	}
+	return roomVectors*m.step.Layout.Plain().Bytes() + roomStates*m.cache.largestCopyBytes()
+}
+
 // MakeRoom gives up the oldest two results that a safe state contains, or that every trainer has had, if the disk is short of room.
 func (m *Member) MakeRoom(freeBytes uint64) {
-	const roomVectors, roomStates = 16, 2 // for a round, and for the next saves
 	a := &m.cache
 	if m.step == nil {
 		return

@@ -92,7 +92,8 @@ func (s *step) forgetParts(seat int, chunks vector.Set) {
 		if stream == nil {
 			continue
 		}
-		if stream.copied[seat].RemoveAll(chunks); seat == s.me {
+		stream.copied[seat].RemoveAll(chunks)
+		if seat == s.me {
 			stream.parts.RemoveAll(chunks)
 		}
 	}

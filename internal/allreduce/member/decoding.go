@@ -59,7 +59,8 @@ func (r *Result) decode(chunk int, coded []byte, u *unpacking) {
 		decoded = newDecodedChunk(d.decoder.Decode(chunk, coded, d.coder), d.layout.Start(chunk))
 	}
 	d.last, d.checksums[chunk], d.sums[chunk] = decoded.plain, decoded.checksum, decoded.sum
-	if d.checked.Remove(chunk); d.checking != nil {
+	d.checked.Remove(chunk)
+	if d.checking != nil {
 		d.checking.rewritten.Add(chunk)
 	}
 	if _, err := d.File.WriteAt(decoded.plain, d.layout.Offset(chunk)); err != nil {

@@ -45,10 +45,12 @@ func (d *draft) number() uint32 { return uint32(d.tag) & math.MaxInt32 }
 // keepDraft takes the result of the attempt that has just ended.
 func (s *step) keepDraft(last *draft) {
 	if r := last.Result; r != nil {
-		if last.cached = r.whole(); last.cached {
+		last.cached = r.whole()
+		if last.cached {
 			s.member.cache.retire(r, false)
 		}
-		if r.dropDecoding(); !r.layout.IsPlain() {
+		r.dropDecoding()
+		if !r.layout.IsPlain() {
 			last.usable = slices.Clone(r.have)
 		}
 		s.drafts = slices.Insert(s.drafts, 0, last)
@@ -74,7 +76,8 @@ func (s *step) resume() bool {
 		if removed || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag()) {
 			continue
 		}
-		if d.void = d.void || s.Attempt <= d.attempt+1; !d.void {
+		d.void = d.void || s.Attempt <= d.attempt+1
+		if !d.void {
 			s.result, s.resultSquares, s.drafts = d.Result, d.squares, slices.Delete(s.drafts, i, i+1)
 			s.result.membership, s.sample = s.MembershipTag(s.Attempt), d.sample
 			s.member.cache.results = slices.DeleteFunc(s.member.cache.results, func(r *Result) bool { return r == s.result })

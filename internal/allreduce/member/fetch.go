@@ -71,7 +71,8 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 		return nil, 0
 	}
 	if here := m.Find(step, o.Receipt.Digest); here != nil { // the step was replayed, or had a second file
-		if o.result = here; !slices.Contains(m.cache.results, here) {
+		o.result = here
+		if !slices.Contains(m.cache.results, here) {
 			m.cache.results = append(m.cache.results, here)
 		}
 		return nil, 0
@@ -409,7 +410,8 @@ func (f *fetch) requeue(now time.Time, h *holder, place int) {
 func (a *cache) fetching(step, name uint64) []*Outcome {
 	all := []*Outcome{a.outcomes[step]}
 	for _, c := range a.copies {
-		if all = append(all, &c.Outcome); c.index != nil {
+		all = append(all, &c.Outcome)
+		if c.index != nil {
 			all = append(all, &c.index.Outcome)
 		}
 	}
@@ -429,7 +431,8 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 		a.takeReferral(now, o, h, f)
 		return
 	}
-	if h.lacks = f.Kind == wire.Lack; h.lacks {
+	h.lacks = f.Kind == wire.Lack
+	if h.lacks {
 		o.fetch.rest(now, h)
 		a.ask(now, o)
 		return

@@ -36,7 +36,8 @@ func (m *Member) Serve(now time.Time, epoch uint64, duties []*pb.Duty) (followed
 	for _, duty := range duties {
 		followed = (duty.GetSchedule() != nil && m.visit(now, duty.Schedule)) || followed
 		if g := m.guestIn(duty.GetStage()); g != nil {
-			if g.unnamedAt = (time.Time{}); epoch == g.step.Epoch && duty.GetPace().GetSerial() == g.step.Serial {
+			g.unnamedAt = (time.Time{})
+			if epoch == g.step.Epoch && duty.GetPace().GetSerial() == g.step.Serial {
 				g.Heed(now, duty.Pace)
 			}
 		}
@@ -64,7 +65,8 @@ func (m *Member) visit(now time.Time, schedule *pb.Schedule) bool {
 		return g.Follow(now, schedule)
 	}
 	g := &guest{Member: New(m.id, m.chunkValues, scratchStorage{m.storage})}
-	if g.host = m; !g.Follow(now, schedule) {
+	g.host = m
+	if !g.Follow(now, schedule) {
 		return false
 	}
 	m.guests = append(m.guests, g)

@@ -115,7 +115,8 @@ func (i Inspector) checkSize(sizeBytes int64) error {
 // checkValues takes a chunk of float32 values, and notes the sum of their squares.
 func (i Inspector) checkValues(chunk int, data []byte, squares []float64) error {
 	const advice = "skip this step, or hand it in with weight 0"
-	switch squares[chunk] = vector.Squares(data); {
+	squares[chunk] = vector.Squares(data)
+	switch {
 	case !(squares[chunk] <= math.MaxFloat64):
 		return fmt.Errorf("value %d is NaN or infinite: %s", i.layout.Start(chunk)+vector.FirstNonFinite(data), advice)
 	case i.quantizes && squares[chunk] >= quantize.MaxValue*quantize.MaxValue:

@@ -28,7 +28,8 @@ func (s *step) routeMirrors() {
 		case piece.Mirror == allreduce.NoMirror || piece.Mirror == piece.Owner:
 		case piece.Owner == s.me:
 			stream := s.stream(piece.Mirror)
-			if stream.given = append(stream.given, piece.Slice); len(stream.given) == 1 {
+			stream.given = append(stream.given, piece.Slice)
+			if len(stream.given) == 1 {
 				s.mirrorStreams = append(s.mirrorStreams, stream)
 			}
 			if piece.Group == s.GroupOf(s.me) && s.IsMember(s.me) {
@@ -37,7 +38,8 @@ func (s *step) routeMirrors() {
 		case piece.Mirror == s.me:
 			stream := s.stream(piece.Owner)
 			stream.taken = append(stream.taken, piece.Slice)
-			if s.mirrorDuty[piece.Group].AddRange(piece.From, piece.To); piece.Group == s.GroupOf(piece.Owner) && s.IsMember(piece.Owner) {
+			s.mirrorDuty[piece.Group].AddRange(piece.From, piece.To)
+			if piece.Group == s.GroupOf(piece.Owner) && s.IsMember(piece.Owner) {
 				stream.theirCopies.AddRange(piece.From, piece.To)
 			}
 		}
@@ -90,7 +92,8 @@ func (s *step) queueCopy(stream *stream, part Key) {
 		return
 	}
 	addTo(&stream.copied, part.Source, part.Chunk)
-	if s.member.stirred = true; s.mirroredFirst.Has(part.Source) {
+	s.member.stirred = true
+	if s.mirroredFirst.Has(part.Source) {
 		stream.firstCopies = append(stream.firstCopies, part)
 	} else {
 		stream.otherCopies = append(stream.otherCopies, part)
@@ -114,7 +117,8 @@ func (s *step) forgetSent(seat int) {
 		if stream == nil {
 			continue
 		}
-		if delete(stream.copied, seat); seat == s.me {
+		delete(stream.copied, seat)
+		if seat == s.me {
 			stream.parts, stream.previewed, stream.abstained = nil, nil, false
 		}
 	}

@@ -97,7 +97,8 @@ func (s *step) codeAhead(j *Job, stream *stream) {
 		return
 	}
 	chunk := stream.partQueue[stream.partsAhead]
-	if stream.partsAhead++; s.ahead[chunk] == nil && !stream.has(chunk) {
+	stream.partsAhead++
+	if s.ahead[chunk] == nil && !stream.has(chunk) {
 		s.ahead[chunk] = &codedAhead{ownChunk: s.ownChunk(chunk), member: s.member}
 		j.add(s.ahead[chunk], 2)
 	}
@@ -116,7 +117,8 @@ func (s *step) hasPartReady(stream *stream) bool {
 // nextPart takes a chunk off the neighbour's queue, and returns it with its coding if a job has made that.
 func (s *step) nextPart(stream *stream) (chunk int, coded *codedAhead) {
 	chunk, stream.partQueue = stream.partQueue[0], stream.partQueue[1:]
-	if coded = s.ahead[chunk]; stream.partsAhead > 0 {
+	coded = s.ahead[chunk]
+	if stream.partsAhead > 0 {
 		delete(s.ahead, chunk)
 		stream.partsAhead, s.mayCodeMore = stream.partsAhead-1, true
 	}

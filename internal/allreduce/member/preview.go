@@ -51,7 +51,8 @@ func (m *Member) EndPreview(input Input) {
 			stream.previewed = nil
 		}
 	}
-	if s.preview = nil; s.parts[s.me].Contribution == input.Contribution && m.HandedIn(s.Step) != input.HandIn {
+	s.preview = nil
+	if s.parts[s.me].Contribution == input.Contribution && m.HandedIn(s.Step) != input.HandIn {
 		s.parts[s.me] = pile{}
 		for _, stream := range s.streams {
 			if stream != nil {
@@ -132,7 +133,8 @@ func (s *step) receiveAlias(stream *stream, f wire.Frame) {
 		data, ok := s.store.Get(previewKey(stream.seat, chunk))
 		f.Payload, f.Checksum = append(s.scratch[:0], data...), vector.Checksum(data)
 		s.scratch = f.Payload
-		if s.store.Delete(previewKey(stream.seat, chunk)); ok {
+		s.store.Delete(previewKey(stream.seat, chunk))
+		if ok {
 			s.receivePart(stream.seat, chunk, f)
 		} else {
 			s.tell(stream.seat, wire.Lost)

@@ -65,7 +65,8 @@ func (m *Member) keepEarly(from uint64, f wire.Frame) {
 func (m *Member) countEarly() (fullest *Member) {
 	fullest, bytes := m, m.earlyBytes
 	for _, g := range m.guests {
-		if bytes += g.earlyBytes; g.earlyBytes > fullest.earlyBytes {
+		bytes += g.earlyBytes
+		if g.earlyBytes > fullest.earlyBytes {
 			fullest = g.Member
 		}
 	}

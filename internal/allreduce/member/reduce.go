@@ -179,7 +179,8 @@ func (s *step) finish(chunk int, tag uint64, data, again []byte, u *unpacking) b
 			s.dropDrafts(anyDraft) // they may be in its way
 			return false
 		}
-		if s.result, result.membership = result, tag; s.decodesEarly() {
+		s.result, result.membership = result, tag
+		if s.decodesEarly() {
 			result.beginDecoding(s.member.storage, allreduce.ResultCoder(s))
 		}
 	}
@@ -220,7 +221,8 @@ func (s *step) bearsOut(chunk int) bool {
 		return true
 	}
 	part, ok := s.ownPart(chunk, s.scratch[:0])
-	if s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk)); !ok || !s.mean.Add(s.PartCoder(s.me, chunk), part, s.input.Weight) {
+	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
+	if !ok || !s.mean.Add(s.PartCoder(s.me, chunk), part, s.input.Weight) {
 		return true // the input has changed, for which it is dropped
 	}
 	s.scratch = s.mean.Append(s.scratch[:0], allreduce.ResultCoder(s))

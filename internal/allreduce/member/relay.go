@@ -48,7 +48,8 @@ func (l *relayLoad) admit(f wire.Frame) bool {
 func (l *relayLoad) release(frames ...wire.Frame) {
 	for _, f := range frames {
 		l.held.Add(-int64(heldBytes(f)))
-		if l.byPeer[f.From] -= heldBytes(f); l.byPeer[f.From] == 0 {
+		l.byPeer[f.From] -= heldBytes(f)
+		if l.byPeer[f.From] == 0 {
 			delete(l.byPeer, f.From)
 		}
 	}
@@ -135,7 +136,8 @@ func (m *Member) nextRelayed(to uint64) (f wire.Frame, ok bool) {
 	}
 	f, r.frames[0] = r.frames[0], wire.Frame{}
 	m.relayLoad.release(f)
-	if r.frames = r.frames[1:]; len(r.frames) == 0 {
+	r.frames = r.frames[1:]
+	if len(r.frames) == 0 {
 		delete(m.relayed, to)
 	}
 	return f, true

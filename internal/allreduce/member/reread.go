@@ -62,7 +62,8 @@ func (again *Rereading) End() {
 	for _, chunk := range again.found {
 		if r.isSpoilt() && !r.have.Has(chunk) {
 			r.have.Add(chunk)
-			if r.missing--; r.whole() {
+			r.missing--
+			if r.whole() {
 				r.digest = r.fingerprint.Digest()
 			}
 		}

@@ -81,16 +81,19 @@ var errFalse = errors.New("the chunk is not the vector's")
 func (r *Result) add(chunk int, data []byte) error { return r.addUnpacked(chunk, data, nil) }
 
 func (r *Result) addUnpacked(chunk int, data []byte, u *unpacking) error {
-	if r.fingerprint.Add(chunk, data); r.index != nil && r.fingerprint.Hash(chunk) != r.index.hash(chunk) {
+	r.fingerprint.Add(chunk, data)
+	if r.index != nil && r.fingerprint.Hash(chunk) != r.index.hash(chunk) {
 		return errFalse
 	}
 	_, err := r.File.WriteAt(data, r.layout.Offset(chunk))
-	if r.isRefused = err != nil; r.isRefused {
+	r.isRefused = err != nil
+	if r.isRefused {
 		return err
 	}
 	r.decode(chunk, data, u)
 	r.have.Add(chunk)
-	if r.missing--; r.whole() {
+	r.missing--
+	if r.whole() {
 		again := r.name()
 		r.digest, r.digestAgain = r.name(), vector.Checksum(again[:])
 	}

@@ -63,7 +63,8 @@ func (s *step) partFrame(stream *stream, buffer []byte) (wire.Frame, bool) {
 		// The chunk has a new owner. The same bytes can spare it the work, and a dead member's part.
 		return s.resultFrame(stream, chunk, buffer)
 	case coded != nil:
-		if s.noteCoded(coded.ownChunk, coded.part, coded.ok); coded.ok {
+		s.noteCoded(coded.ownChunk, coded.part, coded.ok)
+		if coded.ok {
 			stream.parts.Add(chunk)
 		}
 		f.Payload, f.Checksum = append(buffer, coded.part...)[len(buffer):], coded.checksum
@@ -72,7 +73,8 @@ func (s *step) partFrame(stream *stream, buffer []byte) (wire.Frame, bool) {
 	part, ok := s.ownPart(chunk, buffer)
 	if ok {
 		stream.parts.Add(chunk)
-		if f.Payload = part; s.isQuantized() {
+		f.Payload = part
+		if s.isQuantized() {
 			f.Checksum = vector.Checksum(part)
 		} else {
 			f.Checksum = s.input.seals.checksum(chunk)

@@ -55,7 +55,8 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 	r := &request{result: result, name: f.Name, mayRefer: f.Coding == 0, back: back, madeAt: now}
 	isAlike := func(earlier *request) bool { return earlier.result == result && earlier.back == back }
 	if set.CountWithout() == 0 { // the fetcher has given up
-		if a.wanted[from] = slices.DeleteFunc(a.wanted[from], isAlike); len(a.wanted[from]) == 0 {
+		a.wanted[from] = slices.DeleteFunc(a.wanted[from], isAlike)
+		if len(a.wanted[from]) == 0 {
 			delete(a.wanted, from)
 		}
 		return

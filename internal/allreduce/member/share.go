@@ -42,7 +42,8 @@ type gift struct {
 // Ration tells the member what its uplink can carry, in bytes a second. Call it before NextKept.
 func (m *Member) Ration(now time.Time, rate float64) {
 	s, wanted := &m.cache.sharing, m.cache.wanted
-	if s.scarce, s.strained = rate < ampleRate*float64(len(wanted)), false; s.scarce {
+	s.scarce, s.strained = rate < ampleRate*float64(len(wanted)), false
+	if s.scarce {
 		s.scarceAt = now
 		for _, requests := range wanted {
 			s.strained = s.strained || (len(wanted) > 1 && now.Sub(requests[0].madeAt) > strainedAfter)
@@ -144,7 +145,8 @@ func (f *fetch) helper(id uint64) *holder {
 func (f *fetch) awaitedHelp(now time.Time, have vector.Set) (awaited vector.Set) {
 	for _, h := range f.helpers {
 		if h.asked.CountWithout(have) > 0 && (f.wary || now.Sub(h.heardAt) > holderPatience) {
-			if h.asked = nil; h.given == 0 {
+			h.asked = nil
+			if h.given == 0 {
 				h.silences++
 			}
 		}

@@ -14,7 +14,8 @@ const remindStandInAfter = time.Second
 // Heed follows what a pace of the current schedule says besides rates: whose parts this peer is to copy, whose
 // results it is to send in their place, and from whom it may take results that they do not own.
 func (m *Member) Heed(now time.Time, pace *pb.Pace) {
-	if m.pace, m.paced = pace, m.Schedule(); m.step != nil {
+	m.pace, m.paced = pace, m.Schedule()
+	if m.step != nil {
 		m.pace = m.step.spellOut(pace)
 	}
 	s := m.open()

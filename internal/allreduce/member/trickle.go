@@ -51,20 +51,23 @@ func (t *trickle) note(now time.Time, from, step uint64, isUseful bool) {
 	if isUseful || t.useless == 0 || now.Sub(t.arrivedAt) > holderPatience {
 		t.useless, t.uselessAt = 0, now
 	}
-	if t.arrivedAt = now; !isUseful {
+	t.arrivedAt = now
+	if !isUseful {
 		t.useless++
 	}
 	if t.useless >= cloggedAfter && now.Sub(t.uselessAt) >= holderPatience {
 		t.cloggedUntil = now.Add(cloggedFor)
 	}
-	if t.arrivals++; t.arrivals == batchChunks {
+	t.arrivals++
+	if t.arrivals == batchChunks {
 		if now.Sub(t.batchAt) < holderPatience {
 			t.cloggedUntil, t.useless = time.Time{}, 0
 		}
 		t.arrivals, t.batchAt = 0, now
 	}
 	left := t.leftovers[from]
-	if left.heardAt = now; left.step == step {
+	left.heardAt = now
+	if left.step == step {
 		left.chunks--
 	}
 	if left.chunks > 0 && !isUseful {

@@ -7,7 +7,8 @@ import "github.com/commonweal/swarmweave/internal/bandwidth"
 func (p *pacing) allowances() []float64 {
 	allowances, least := p.ofEach(0), p.leastRates()
 	for i, link := range p.Links.All {
-		if allowances[i] = min(link.Pace, boundless); !link.Full {
+		allowances[i] = min(link.Pace, boundless)
+		if !link.Full {
 			allowances[i] = max(allowances[i], least[i])
 		} else if link.Cause == bandwidth.Shared && p.Rehearsing {
 			allowances[i] *= eagerPart // its queue would hide what the links behind it can carry

@@ -137,7 +137,8 @@ func (p *pacing) classes(hurried bool) (needs, urgent, results []want) {
 		need := max(left/rest, early/p.urgentWithin(f.From))
 		needs = append(needs, want{f, left, need})
 		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
-		if most -= min(need, size/round); hurried || p.isUnproven(f.From) || p.isUnproven(f.To) {
+		most -= min(need, size/round)
+		if hurried || p.isUnproven(f.From) || p.isUnproven(f.To) {
 			most = boundless
 		}
 		if early > 0 {

@@ -37,7 +37,8 @@ func (p *pacing) standIns(seeders []int) (wants []want) {
 		p.firstHeldAt = time.Time{}
 		return nil
 	}
-	if p.firstHeldAt = cmp.Or(p.firstHeldAt, p.now); p.now.Sub(p.firstHeldAt) < StandInAfter {
+	p.firstHeldAt = cmp.Or(p.firstHeldAt, p.now)
+	if p.now.Sub(p.firstHeldAt) < StandInAfter {
 		return nil
 	}
 	if len(seeders) > 0 && !p.isOwnerBound() {
@@ -64,7 +65,8 @@ func (p *pacing) bestStandIn(member int, seeders, served []int) (best *standIn) 
 		since := p.now
 		switch {
 		case former != nil && holder == former.seat:
-			if since = former.since; min(p.now.Sub(since), p.now.Sub(p.Peers[member].AdvancedAt)) > standInPatience {
+			since = former.since
+			if min(p.now.Sub(since), p.now.Sub(p.Peers[member].AdvancedAt)) > standInPatience {
 				continue
 			}
 			worth *= 2 // a change costs the chunks that both send

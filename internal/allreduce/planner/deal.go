@@ -55,7 +55,8 @@ func (s *Situation) widen(few, most int, layoutFor func(few int) forecast.Layout
 		if best.isPossible() && plan.Cost >= best.Cost && (s.Begun || plan.Again > (1-worthShare/2)*best.Again) {
 			return best
 		}
-		if best = plan; few >= most || s.willDo(plan) {
+		best = plan
+		if few >= most || s.willDo(plan) {
 			return best
 		}
 	}
@@ -131,7 +132,8 @@ func lots(pieces []allreduce.Piece) (all []*lot) {
 	for _, piece := range pieces {
 		group := piece.Group
 		piece.Group = 0
-		if groups[piece.Slice] = append(groups[piece.Slice], group); len(groups[piece.Slice]) == 1 {
+		groups[piece.Slice] = append(groups[piece.Slice], group)
+		if len(groups[piece.Slice]) == 1 {
 			ranges = append(ranges, piece)
 		}
 	}
@@ -160,7 +162,8 @@ func (d *dealer) dealAll(layout forecast.Layout, wanted func(allreduce.Piece) bo
 				for _, piece.Group = range l.groups {
 					next = append(next, piece)
 				}
-				if due, ranges[0].From = due-piece.Chunks(), piece.To; ranges[0].Chunks() == 0 {
+				due, ranges[0].From = due-piece.Chunks(), piece.To
+				if ranges[0].Chunks() == 0 {
 					ranges = ranges[1:]
 				}
 			}

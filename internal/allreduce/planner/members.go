@@ -88,7 +88,8 @@ func (s Situation) Severs() (severed []int) {
 	best := s.Best()
 	if len(toBlame) > 0 {
 		without, isRash := s.Losing(toBlame...).Best(), s.Begun && slices.ContainsFunc(toBlame, s.isCutFromMostOwners)
-		if without.Cost += float64(len(toBlame)) * s.priceOfOne(without); !best.isPossible() || (without.isPossible() && (isRash || without.Cost < best.Cost)) {
+		without.Cost += float64(len(toBlame)) * s.priceOfOne(without)
+		if !best.isPossible() || (without.isPossible() && (isRash || without.Cost < best.Cost)) {
 			best, severed = without, toBlame
 		}
 	}
@@ -142,7 +143,8 @@ func (s *Situation) cover(cuts []forecast.Path) (picked, withSeveral []int) {
 				worst = i
 			}
 		}
-		if picked = append(picked, worst); counts[worst] > 1 {
+		picked = append(picked, worst)
+		if counts[worst] > 1 {
 			withSeveral = append(withSeveral, worst)
 		}
 		cuts = slices.DeleteFunc(cuts, func(cut forecast.Path) bool { return cut.From == worst || cut.To == worst })

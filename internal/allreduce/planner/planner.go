@@ -86,7 +86,8 @@ func (s *Situation) price(layout forecast.Layout) Plan {
 		first, copied, all, count := make([]bool, len(s.Peers)), make([]bool, len(s.Peers)), i == 2, 0.0
 		for i, p := range s.Peers {
 			first[i] = p.Sends && (p.Gone || s.uploadTakes(i) > slowerThan)
-			if copied[i] = first[i] || p.Copied || all; copied[i] {
+			copied[i] = first[i] || p.Copied || all
+			if copied[i] {
 				count++
 			}
 		}

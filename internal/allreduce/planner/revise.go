@@ -43,7 +43,8 @@ func (s Situation) Mend() Plan {
 		if piece.Mirror != forecast.Nobody && (s.Owning[piece.Mirror] == Cannot || s.IsCut(piece.Owner, piece.Mirror)) {
 			piece.Mirror = forecast.Nobody
 		}
-		if dealt[i] = *piece; piece.Owner != forecast.Nobody && s.Owning[piece.Owner] == Cannot {
+		dealt[i] = *piece
+		if piece.Owner != forecast.Nobody && s.Owning[piece.Owner] == Cannot {
 			dealt[i], piece.Owner, piece.Mirror = free(piece.Slice), piece.Mirror, forecast.Nobody
 		}
 	}

@@ -51,7 +51,7 @@ func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
 		return p.Choice // the next hand-in might call for these very bits again
 	}
 	if p.Elapsed > 0 { // every weight is known
-		problem.Noise *= 0.97 * ToleratedNoise / plannedNoise
+		problem.Noise *= 0.97 * ToleratedNoise / PlannedNoise
 	}
 	held := 1.0
 	for i := range s.Peers {
@@ -87,9 +87,9 @@ func (u Upload) arrived() float64 {
 	return arrived / max(1, all)
 }
 
-// problem goes by what the links can carry, and not by what else they are carrying just now.
+// problem goes by the links' rates, and not by what fetches and other rounds put on them just now.
 func (s *Situation) problem(bound float64) Problem {
-	p := Problem{Vector: s.Vector, Noise: bound, Excess: s.Excess.Result}
+	p := Problem{Vector: s.Vector, Noise: bound, Excess: s.Excess.Result, Overlaps: s.Overlaps}
 	for i, peer := range s.Peers {
 		p.Parties = append(p.Parties, Party{
 			Up: max(1, s.Rates[forecast.Uplink(i)]), Down: max(1, s.Rates[forecast.Downlink(i)]), Pull: s.Pulls[i], Excess: s.Excess.Parts[i],

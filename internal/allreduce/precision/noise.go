@@ -14,7 +14,8 @@ func Shares(pulls []float64, sends func(int) bool) []float64 {
 		}
 	}
 	for i, pull := range pulls {
-		if shares[i] = pull * pull / total; !(shares[i] <= 1) {
+		shares[i] = pull * pull / total
+		if !(shares[i] <= 1) {
 			shares[i] = 1
 		}
 	}
@@ -31,7 +32,8 @@ func (s Situation) Noise(c Choice) (all float64, byPeer []float64) { return c.no
 func (c Choice) noise(pulls []float64, sends func(int) bool) (all float64, byPeer []float64) {
 	byPeer = Shares(pulls, sends)
 	for i, coding := range c.Codings {
-		if byPeer[i] *= coding.Noise(); !sends(i) {
+		byPeer[i] *= coding.Noise()
+		if !sends(i) {
 			byPeer[i] = 0
 		}
 		all += byPeer[i]

@@ -47,6 +47,8 @@ type Situation struct {
 	Pulls []float64
 	// Excess is for a run with a bound on its noise.
 	Excess Excess
+	// Overlaps is as in a Problem.
+	Overlaps bool
 	// Followers are the peers that are catching up. They must fetch the results faster than they come, which is one in each Period.
 	Followers []int
 	Period    float64
@@ -91,7 +93,8 @@ func (s Situation) With(c Choice) planner.Situation {
 	with := s.Situation
 	with.ChunkBytes, with.Spared, with.Peers = s.frameBytes(c.Result), Spared(c.Result, len(s.Peers)), slices.Clone(s.Peers)
 	for i, coding := range c.Codings {
-		if with.Peers[i].PartBytes = coding.Sum(0, s.frameBytes); with.ChunkBytes != s.ChunkBytes {
+		with.Peers[i].PartBytes = coding.Sum(0, s.frameBytes)
+		if with.ChunkBytes != s.ChunkBytes {
 			with.Peers[i].Drafted = 0
 		}
 	}

@@ -12,11 +12,14 @@ import (
 // A run with a bound on its noise asks for the shortest round within that bound. Given a time, each link limits the bits
 // that cross it. Within those limits, one price for noise decides every precision, so that no byte would do more good elsewhere.
 
-// Bits are chosen for this share of the bound, so that weights may shift a little without a new choice.
-const plannedNoise = 0.9
+// PlannedNoise is the share of the bound for which bits are chosen, so that weights may shift a little without a new choice.
+const PlannedNoise = 0.9
 
 // ToleratedNoise is the share of the bound at which a new choice is due. The rest is for chance.
 const ToleratedNoise = 0.97
+
+// OverlapsLeeway is how many times its least time a round may take beside microbatches, to leave them more of the links.
+const OverlapsLeeway = 1.12
 
 // A Party is one peer of a round.
 type Party struct {
@@ -49,6 +52,8 @@ type Problem struct {
 	Result Begun
 	// Excess is the result's.
 	Excess float64
+	// Overlaps says that the next step's microbatches share the links.
+	Overlaps bool
 }
 
 // A Solution has Bits by party. One that does not send has those that would suit it.
@@ -86,8 +91,11 @@ func (p Problem) Shortest() Solution {
 }
 
 func (s *solver) solve() {
-	// The last few percent of time would cost the fast links many bytes, which microbatches could use.
-	const leeway = 1.02
+	// The last few percent of time cost the fast links many bytes. That matters most where microbatches could use those.
+	leeway := 1.02
+	if s.Overlaps {
+		leeway = OverlapsLeeway
+	}
 	seconds := least(1e-4, 1e11, func(seconds float64) bool { return s.choose(seconds) && s.ownersManage(seconds) })
 	if !s.choose(leeway*seconds) || !s.ownersManage(leeway*seconds) {
 		s.choose(seconds)
@@ -142,7 +150,8 @@ type solver struct {
 func newSolver(p Problem) *solver {
 	s := &solver{Problem: p}
 	for rung, bits := range ladder {
-		if s.bytes, s.noises = append(s.bytes, p.WireBytes(bits)), append(s.noises, bits.Noise()); rung > 0 {
+		s.bytes, s.noises = append(s.bytes, p.WireBytes(bits)), append(s.noises, bits.Noise())
+		if rung > 0 {
 			s.prices = append(s.prices, (s.bytes[rung]-s.bytes[rung-1])/(s.noises[rung-1]-s.noises[rung]))
 		}
 	}
@@ -165,7 +174,8 @@ func newSolver(p Problem) *solver {
 }
 
 func (t transfer) from(b Begun) transfer {
-	if t.begun, t.done = slices.Index(ladder, b.Bits), b.Share; b.AtLeast {
+	t.begun, t.done = slices.Index(ladder, b.Bits), b.Share
+	if b.AtLeast {
 		t.lowest = max(0, t.begun)
 	}
 	return t
@@ -195,7 +205,7 @@ func (s *solver) choose(seconds float64) bool {
 		t.finishes = t.begun >= 0 && s.left(t, t.begun) <= seconds*t.rate
 		inTime = inTime && (t.finest >= t.lowest || t.finishes || !t.counts)
 	})
-	suffices := func(price float64) bool { return s.noiseAt(price) <= plannedNoise*s.Noise }
+	suffices := func(price float64) bool { return s.noiseAt(price) <= PlannedNoise*s.Noise }
 	dearest := 1e6 * s.prices[len(s.prices)-1]
 	return inTime && suffices(dearest) && suffices(least(s.prices[0], dearest, suffices))
 }

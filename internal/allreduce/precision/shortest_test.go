@@ -46,7 +46,7 @@ func TestNoOtherChoiceWithinTheBoundIsMuchShorter(t *testing.T) {
 		}
 		p := problemOf([]float64{0.001, 0.01, 0.05, 0.2, 1}[trial%5], uplinks...)
 		best := p.Shortest()
-		if noise := noiseOf(p, best); noise > plannedNoise*p.Noise {
+		if noise := noiseOf(p, best); noise > PlannedNoise*p.Noise {
 			t.Fatalf("trial %d has a noise of %.3g", trial, noise)
 		}
 		near := func(bits quantize.Bits) quantize.Bits {
@@ -57,7 +57,7 @@ func TestNoOtherChoiceWithinTheBoundIsMuchShorter(t *testing.T) {
 			for _, bits := range best.Bits {
 				other.Bits = append(other.Bits, near(bits))
 			}
-			if seconds := begin(p, other, 0).Rest(); noiseOf(p, other) <= plannedNoise*p.Noise && seconds < 0.95*best.Seconds {
+			if seconds := begin(p, other, 0).Rest(); noiseOf(p, other) <= PlannedNoise*p.Noise && seconds < 0.95*best.Seconds {
 				t.Fatalf("trial %d: %v takes %.2f s, and the choice is %v", trial, other, seconds, best)
 			}
 		}
@@ -104,5 +104,16 @@ func TestAnyExcessIsMadeUpForAtAnyLength(t *testing.T) {
 				t.Errorf("%d values with an excess of %g get %+v, and a noise of %g", values, excess, got, noise)
 			}
 		}
+	}
+}
+
+func TestBesideMicrobatchesALittleTimeBuysManyBytes(t *testing.T) {
+	p := problemOf(0.05, 20, 20, 20, 20, 20, 20, 1000)
+	bytesOf := func(s Solution) float64 { return p.WireBytes(s.Bits[6]) + 7*p.WireBytes(s.Result) }
+	alone := p.Shortest()
+	p.Overlaps = true
+	beside := p.Shortest()
+	if beside.Seconds > OverlapsLeeway*alone.Seconds || bytesOf(beside) > 0.9*bytesOf(alone) || noiseOf(p, beside) > p.Noise {
+		t.Errorf("it chooses %+v, and %+v by itself", beside, alone)
 	}
 }

@@ -190,7 +190,8 @@ func (lp *simplex) entering(r int, gap float64) int {
 	slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.price, b.price) })
 	left := math.Abs(gap)
 	for _, m := range moves {
-		if left -= m.reach; left < tolerance {
+		left -= m.reach
+		if left < tolerance {
 			return m.column
 		}
 	}

@@ -50,11 +50,13 @@ func (m *model) safeShares(bounds []float64, pace float64) (shares, ideal []floa
 		scatter(ideal, seats, leveled(withoutSlivers(ofGroup, m.leastShare(g))))
 		scatter(withSlivers, seats, leveled(ofGroup))
 	}
-	if shares = m.normalized(ideal); m.keeps(shares, pace) {
+	shares = m.normalized(ideal)
+	if m.keeps(shares, pace) {
 		return shares, ideal
 	}
 	lp := newSimplex(m)
-	if shares = lp.nearest(ideal, safe, pace); shares == nil {
+	shares = lp.nearest(ideal, safe, pace)
+	if shares == nil {
 		shares = lp.nearest(ideal, bounds, pace)
 	}
 	if shares == nil {
@@ -97,7 +99,8 @@ func withoutSlivers(bounds []float64, least float64) []float64 {
 	slices.SortStableFunc(slivers, func(i, j int) int { return cmp.Compare(bounds[i], bounds[j]) })
 	kept, spare := slices.Clone(bounds), sum(bounds)-1
 	for _, i := range slivers {
-		if spare -= bounds[i]; spare >= 0 {
+		spare -= bounds[i]
+		if spare >= 0 {
 			kept[i] = 0
 		}
 	}

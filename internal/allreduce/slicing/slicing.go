@@ -110,7 +110,8 @@ func Cut(shares []float64, chunks int) []int {
 	owed := 0.0 // fractions of a chunk, carried along; by the end they cancel
 	for i, share := range shares {
 		whole, fraction := math.Modf(share / total * float64(chunks))
-		if owed += fraction; owed > 0.5 {
+		owed += fraction
+		if owed > 0.5 {
 			whole++
 			owed--
 		}

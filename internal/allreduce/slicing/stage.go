@@ -99,7 +99,8 @@ func (st *stage) addPeer(peer Peer) {
 
 func (st *stage) addPaths(paths map[Path]float64) {
 	for path, rate := range paths {
-		switch rate = bounded(rate); {
+		rate = bounded(rate)
+		switch {
 		case path.From == path.To:
 		case rate == 0:
 			st.cuts[path.From] = append(st.cuts[path.From], path.To)

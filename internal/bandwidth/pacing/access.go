@@ -26,7 +26,19 @@ func (a Access) PathTo(id uint64) (limit float64, isLimited bool) {
 	return positive(a.Paths[i].GetLimit()), true
 }
 
+// A peak is the highest of the last few figures.
+type peak [6]float64
+
+func (p *peak) most() float64 { return slices.Max(p[:]) }
+
+func (p *peak) add(figure float64) (most float64) {
+	copy(p[1:], p[:])
+	p[0] = figure
+	return p.most()
+}
+
 // Access goes by the conductor's estimate, which may be nil. But the sender is the first to know that its uplink has collapsed.
+// Call it after each Observe.
 func (s *Sender) Access(e *pb.Estimate) Access {
 	// Flows that meet make an estimate dip. A deal that followed would leave the line too little work to show that it has more.
 	const dip, usual = 1.3, 0.95
@@ -40,7 +52,9 @@ func (s *Sender) Access(e *pb.Estimate) Access {
 		return max(positive(rate), min(dip*positive(rate), usual*positive(best)))
 	}
 	a := Access{Up: believe(e.GetUp(), e.GetBestUp(), e.GetUpFilled()), Down: believe(e.GetDown(), e.GetBestDown(), e.GetDownFilled()), Paths: e.GetPaths()}
-	if lately := slices.Max(s.budgets[:]); s.Uplink.limit > 0 && lately > 0 {
+	// A hiccup of some machine can halve an estimate for a second, and the leader would move a hundred microbatches for that.
+	a.Up, a.Down = s.ups.add(a.Up), s.downs.add(a.Down)
+	if lately := s.budgets.most(); s.Uplink.limit > 0 && lately > 0 {
 		a.Up = min(a.Up, dip*lately)
 	}
 	if a.Intake = positive(e.GetDownPace()); !e.GetDownFilled() {

@@ -44,7 +44,7 @@ type Sender struct {
 	proven    float64         // what the conductor has seen the uplink carry
 	ackShare  float64         // of each byte received, what acknowledging it costs the uplink
 
-	budgets [6]float64 // after the last samples, the newest first
+	budgets, ups, downs peak // the last two are the conductor's estimates
 
 	clearSamples int // in a row, with no queue and no loss
 }
@@ -187,8 +187,7 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	s.held = 0
 	s.Uplink.Observe(now, sample)
 	s.heedSpurt(sample, held)
-	copy(s.budgets[1:], s.budgets[:])
-	s.budgets[0] = s.Budget()
+	s.budgets.add(s.Budget())
 	s.set(now)
 	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), WasFull: s.Uplink.wasFull(), Shared: s.Uplink.IsShared()}
 }

@@ -114,3 +114,17 @@ func TestALinkThatWasFullIsBelievedHoweverSlow(t *testing.T) {
 		t.Errorf("it believes in %+v", a)
 	}
 }
+
+func TestOnlyAnEstimateThatStaysLowIsBelieved(t *testing.T) {
+	var s Sender
+	estimate := func(rate float32) *pb.Estimate {
+		return &pb.Estimate{Up: rate, BestUp: 1e7, UpFilled: true, Down: rate, BestDown: 1e7, DownFilled: true, DownPace: rate}
+	}
+	s.Access(estimate(1e7))
+	for beat := range 8 {
+		a := s.Access(estimate(3e6))
+		if (beat < 4 && min(a.Up, a.Down) != 1e7) || (beat > 5 && max(a.Up, a.Down) != 3e6) || a.Intake != 3e6 {
+			t.Errorf("after %d beats it believes %+v", beat+1, a)
+		}
+	}
+}

@@ -11,9 +11,10 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
-// A Ballot has one vote for each key. The zero value has none.
+// A Ballot has a vote for each key, and one voice for each person. The zero value has none.
 type Ballot struct {
 	votes map[uint64]vote
 	// equalFor is, by key, in how many commits in a row before this step it has had the very sketch that won.
@@ -28,6 +29,7 @@ type Ballot struct {
 
 type vote struct {
 	name   string
+	person uint64
 	sketch *pb.Sketch
 	binds  bool
 	// torn means that the key has shown another state too, as one may that has restarted. It is then like no other.
@@ -36,8 +38,9 @@ type vote struct {
 
 // Others are what bears on a count beside the votes.
 type Others struct {
-	// ToCome is how many members have yet to hand in, and Unsketched how many have without a sketch.
-	ToCome, Unsketched int
+	// ToCome has the person of each member that has yet to hand in. Unsketched is how many have without a sketch.
+	ToCome     []uint64
+	Unsketched int
 	// Archive is a computing archive's sketch of the state on which the step is computed, or nil.
 	Archive *pb.Sketch
 }
@@ -57,7 +60,7 @@ type Tally struct {
 }
 
 // Vote takes a key's sketch, if it is sound. One that binds came with the hand-in that counts, and no other replaces it.
-func (b *Ballot) Vote(id uint64, name string, sketch *pb.Sketch, binds bool) {
+func (b *Ballot) Vote(id, person uint64, name string, sketch *pb.Sketch, binds bool) {
 	if drift.Check(sketch) != nil {
 		return
 	}
@@ -66,8 +69,9 @@ func (b *Ballot) Vote(id uint64, name string, sketch *pb.Sketch, binds bool) {
 	}
 	was, has := b.votes[id]
 	now := was
-	if now.torn = was.torn || (has && !agree(was.sketch, sketch)); !has || (binds && !was.binds) {
-		now.name, now.sketch, now.binds = name, sketch, binds
+	now.torn = was.torn || (has && !agree(was.sketch, sketch))
+	if !has || (binds && !was.binds) {
+		now.name, now.person, now.sketch, now.binds = name, person, sketch, binds
 	}
 	b.votes[id], b.counted = now, b.counted && now == was
 }
@@ -103,13 +107,14 @@ func (b *Ballot) Binding(id uint64) *pb.Sketch {
 
 // Count returns the tally. Do not change it.
 func (b *Ballot) Count(others Others) Tally {
-	if b.counted && others == b.others {
+	if b.counted && slices.Equal(others.ToCome, b.others.ToCome) && others.Unsketched == b.others.Unsketched && others.Archive == b.others.Archive {
 		return b.tally
 	}
-	camps, isLikeArchive := b.camps(others.Archive)
-	t, votes := Tally{Camps: camps, Settled: others.ToCome == 0}, len(b.votes)
-	switch hasMost := len(camps) > 0 && 2*len(camps[0].Voters) > votes+others.ToCome; {
-	case votes == 0, votes == 1 && others.Unsketched+others.ToCome > 1: // or one key could have all refused in a run that only averages
+	shares, all := b.shares(others.ToCome)
+	camps, isLikeArchive := b.camps(shares, others.Archive)
+	t, votes := Tally{Camps: camps, Settled: len(others.ToCome) == 0}, len(b.votes)
+	switch hasMost := len(camps) > 0 && 2*voicesOf(camps[0], shares) > all; {
+	case votes == 0, votes == 1 && others.Unsketched+len(others.ToCome) > 1: // or one key could have all refused in a run that only averages
 	case isLikeArchive || (hasMost && others.Archive == nil):
 		if sound := b.withoutMishaps(camps[0]); sound == camps[0] || t.Settled { // those to come may show whose mishap it is
 			t.Settled, t.Winner, t.Tied = true, sound, sound == nil
@@ -119,10 +124,41 @@ func (b *Ballot) Count(others Others) Tally {
 		t.Recurs = t.Contradicted && (len(b.contradictedBy) > 1 || len(b.contradictedBy) == 1 && agree(b.contradictedBy[0], others.Archive))
 	}
 	for _, id := range b.keys(true) {
-		t.Camps = append(t.Camps, &pb.Camp{Sketch: b.Of(id), Voters: []*pb.Volunteer{{Id: id, Name: b.votes[id].name}}})
+		t.Camps = append(t.Camps, &pb.Camp{Sketch: b.Of(id), Voters: []*pb.Volunteer{b.voter(id)}})
 	}
 	b.counted, b.others, b.tally = true, others, t
 	return t
+}
+
+// shares has each key's part of a voice, and the sum of all, with those to come.
+func (b *Ballot) shares(toCome []uint64) (byKey map[uint64]int64, all int64) {
+	ids, byKey := slices.Collect(maps.Keys(b.votes)), map[uint64]int64{}
+	for i, share := range voice.Shares(append(b.persons(ids), toCome...)) {
+		all += share
+		if i < len(ids) {
+			byKey[ids[i]] = share
+		}
+	}
+	return byKey, all
+}
+
+func (b *Ballot) persons(ids []uint64) []uint64 {
+	persons := make([]uint64, len(ids))
+	for i, id := range ids {
+		persons[i] = b.votes[id].person
+	}
+	return persons
+}
+
+func voicesOf(camp *pb.Camp, shares map[uint64]int64) (sum int64) {
+	for _, v := range camp.Voters {
+		sum += shares[v.Id]
+	}
+	return sum
+}
+
+func (b *Ballot) voter(id uint64) *pb.Volunteer {
+	return &pb.Volunteer{Id: id, Name: b.votes[id].name, Ticket: b.votes[id].person}
 }
 
 func (b *Ballot) keys(torn bool) []uint64 {
@@ -130,20 +166,27 @@ func (b *Ballot) keys(torn bool) []uint64 {
 }
 
 // camps sorts the votes that are not torn. If any is like the archive's sketch, those make the first camp.
-func (b *Ballot) camps(archive *pb.Sketch) (camps []*pb.Camp, isLikeArchive bool) {
+func (b *Ballot) camps(shares map[uint64]int64, archive *pb.Sketch) (camps []*pb.Camp, isLikeArchive bool) {
 	ids := b.keys(false)
 	votes := make([]*pb.Sketch, len(ids))
 	for i, id := range ids {
 		votes[i] = b.votes[id].sketch
 	}
-	sorted := sortVotes(votes)
-	if isLikeArchive = archive != nil && slices.ContainsFunc(votes, func(v *pb.Sketch) bool { return agree(v, archive) }); isLikeArchive {
-		sorted = campsAround(votes, archive)
+	size := func(camp []int) (sum int64) {
+		for _, i := range camp {
+			sum += shares[ids[i]]
+		}
+		return sum
+	}
+	sorted := sortVotes(votes, size)
+	isLikeArchive = archive != nil && slices.ContainsFunc(votes, func(v *pb.Sketch) bool { return agree(v, archive) })
+	if isLikeArchive {
+		sorted = campsAround(votes, archive, size)
 	}
 	for _, members := range sorted {
 		camp := &pb.Camp{Sketch: middle(votes, members)}
 		for _, i := range members {
-			camp.Voters = append(camp.Voters, &pb.Volunteer{Id: ids[i], Name: b.votes[ids[i]].name})
+			camp.Voters = append(camp.Voters, b.voter(ids[i]))
 		}
 		camps = append(camps, camp)
 	}

@@ -15,7 +15,7 @@ func sketch(size float32) *pb.Sketch {
 func ballotOf(sizes ...float32) *alarm.Ballot {
 	var b alarm.Ballot
 	for id, size := range sizes {
-		b.Vote(uint64(id), "", sketch(size), true)
+		b.Vote(uint64(id), 0, "", sketch(size), true)
 	}
 	return &b
 }
@@ -43,16 +43,16 @@ func TestCounts(t *testing.T) {
 		want   string
 	}{
 		"a stage of one":                  {ballotOf(1), alarm.Others{}, "[0]"},
-		"the diverged one is first":       {ballotOf(2), alarm.Others{ToCome: 2}, "open"},
-		"one against one, with one to go": {ballotOf(2, 1), alarm.Others{ToCome: 1}, "open"},
+		"the diverged one is first":       {ballotOf(2), alarm.Others{ToCome: make([]uint64, 2)}, "open"},
+		"one against one, with one to go": {ballotOf(2, 1), alarm.Others{ToCome: make([]uint64, 1)}, "open"},
 		"it is outvoted":                  {ballotOf(2, 1, 1.001), alarm.Others{}, "[1 2]"},
-		"the rest cannot change it":       {ballotOf(2, 1, 1, 1), alarm.Others{ToCome: 1}, "[1 2 3]"},
+		"the rest cannot change it":       {ballotOf(2, 1, 1, 1), alarm.Others{ToCome: make([]uint64, 1)}, "[1 2 3]"},
 		"a plurality is not enough":       {ballotOf(2, 3, 4, 1, 1), alarm.Others{}, "tied"},
 		"one at the edge splits no camp":  {ballotOf(1.0105, 1.001, 1.001, 1, 1, 1), alarm.Others{}, "[1 2 3 4 5]"},
 		"two pairs":                       {ballotOf(2, 1, 2, 1), alarm.Others{}, "tied"},
 		"one sketch in a run without":     {ballotOf(1), alarm.Others{Unsketched: 2}, "[]"},
-		"the archive against most":        {ballotOf(2, 2, 1), alarm.Others{Archive: sketch(1), ToCome: 4}, "[2]"},
-		"the archive against all so far":  {ballotOf(2, 2), alarm.Others{Archive: sketch(1), ToCome: 1}, "open"},
+		"the archive against most":        {ballotOf(2, 2, 1), alarm.Others{Archive: sketch(1), ToCome: make([]uint64, 4)}, "[2]"},
+		"the archive against all so far":  {ballotOf(2, 2), alarm.Others{Archive: sketch(1), ToCome: make([]uint64, 1)}, "open"},
 		"the archive against all":         {ballotOf(2, 2), alarm.Others{Archive: sketch(1)}, "contradicted"},
 	} {
 		if got := outcome(c.ballot.Count(c.others)); got != c.want {
@@ -67,8 +67,8 @@ func TestAKeyThatShowsTwoStatesIsLikeNoOtherAndARevokedOneHasNoVote(t *testing.T
 		change func()
 		want   string
 	}{
-		{func() { b.Vote(0, "", sketch(1.001), false) }, "[0 1 2]"},
-		{func() { b.Vote(0, "", sketch(2), false) }, "[1 2]"},
+		{func() { b.Vote(0, 0, "", sketch(1.001), false) }, "[0 1 2]"},
+		{func() { b.Vote(0, 0, "", sketch(2), false) }, "[1 2]"},
 		{func() { b.Strike(2) }, "tied"},
 	} {
 		if c.change(); outcome(b.Count(alarm.Others{})) != c.want {

@@ -14,23 +14,23 @@ func agree(a, b *pb.Sketch) bool { return !drift.Between(a, b).Diverged() }
 //
 // A camp is measured from the vote that founds it. One at the edge of the others' tolerance would split them, so the
 // next few camps are given the first turn too.
-func sortVotes(votes []*pb.Sketch) (best [][]int) {
+func sortVotes(votes []*pb.Sketch, size func(camp []int) int64) (best [][]int) {
 	const mostTried = 4
 	if len(votes) == 0 {
 		return nil
 	}
-	best = campsAround(votes, votes[0])
+	best = campsAround(votes, votes[0], size)
 	for _, camp := range best[1:min(len(best), mostTried)] {
-		if others := campsAround(votes, votes[camp[0]]); len(others[0]) > len(best[0]) {
+		if others := campsAround(votes, votes[camp[0]], size); size(others[0]) > size(best[0]) {
 			best = others
 		}
 	}
-	slices.SortStableFunc(best, func(a, b []int) int { return len(b) - len(a) })
+	slices.SortStableFunc(best, func(a, b []int) int { return cmp.Compare(size(b), size(a)) })
 	return best
 }
 
 // campsAround puts those first that are like a sketch, as one vote at least must be. The largest of the other camps follow.
-func campsAround(votes []*pb.Sketch, founder *pb.Sketch) [][]int {
+func campsAround(votes []*pb.Sketch, founder *pb.Sketch, size func(camp []int) int64) [][]int {
 	camps, founders := [][]int{nil}, []*pb.Sketch{founder}
 	for i, vote := range votes {
 		if at := slices.IndexFunc(founders, func(f *pb.Sketch) bool { return agree(f, vote) }); at >= 0 {
@@ -39,7 +39,7 @@ func campsAround(votes []*pb.Sketch, founder *pb.Sketch) [][]int {
 			camps, founders = append(camps, []int{i}), append(founders, vote)
 		}
 	}
-	slices.SortStableFunc(camps[1:], func(a, b []int) int { return len(b) - len(a) })
+	slices.SortStableFunc(camps[1:], func(a, b []int) int { return cmp.Compare(size(b), size(a)) })
 	return camps
 }
 

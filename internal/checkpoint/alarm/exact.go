@@ -5,6 +5,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // ExactAfter is for how many commits in a row replicas must have had the very same sketch to be taken to round alike.
@@ -15,13 +16,15 @@ const ExactAfter = 16
 func (b *Ballot) Following(receipt *pb.Receipt) Ballot {
 	next := Ballot{equalFor: map[uint64]int{}}
 	if len(receipt.GetTie()) > 0 {
-		if next.contradictedBy = b.contradictedBy; b.tally.Contradicted && len(b.contradictedBy) < 2 {
+		next.contradictedBy = b.contradictedBy
+		if b.tally.Contradicted && len(b.contradictedBy) < 2 {
 			next.contradictedBy = append(slices.Clip(b.contradictedBy), b.others.Archive)
 		}
 	}
 	for id, v := range b.votes {
 		if receipt.GetSketch() != nil && drift.Between(v.sketch, receipt.Sketch).None() {
-			if next.equalFor[id] = b.equalFor[id]; receipt.Aborted == "" {
+			next.equalFor[id] = b.equalFor[id]
+			if receipt.Aborted == "" {
 				next.equalFor[id]++
 			}
 		}
@@ -40,15 +43,15 @@ func (b *Ballot) Reloaded(id uint64, stepsAgo uint64) {
 // It is nil if that leaves nobody.
 func (b *Ballot) withoutMishaps(camp *pb.Camp) *pb.Camp {
 	isExact := func(v *pb.Volunteer) bool { return b.equalFor[v.Id] >= ExactAfter }
-	var exact []*pb.Sketch
+	var exact []uint64
 	for _, v := range camp.Voters {
 		if isExact(v) {
-			exact = append(exact, b.Of(v.Id))
+			exact = append(exact, v.Id)
 		}
 	}
-	usual := commonest(exact)
+	usual := b.commonest(exact)
 	if usual == nil { // one that has come later, and rounds as they do, may tell
-		usual = commonest(b.equalToAny(camp, exact))
+		usual = b.commonest(b.equalToAny(camp, exact))
 	}
 	sound := slices.DeleteFunc(slices.Clone(camp.Voters), func(v *pb.Volunteer) bool {
 		return isExact(v) && (usual == nil || !drift.Between(b.Of(v.Id), usual).None())
@@ -64,28 +67,31 @@ func (b *Ballot) withoutMishaps(camp *pb.Camp) *pb.Camp {
 	return &pb.Camp{Sketch: usual, Voters: sound}
 }
 
-func (b *Ballot) equalToAny(camp *pb.Camp, sketches []*pb.Sketch) (equal []*pb.Sketch) {
+func (b *Ballot) equalToAny(camp *pb.Camp, ids []uint64) (equal []uint64) {
 	for _, v := range camp.Voters {
-		if slices.ContainsFunc(sketches, func(s *pb.Sketch) bool { return drift.Between(s, b.Of(v.Id)).None() }) {
-			equal = append(equal, b.Of(v.Id))
+		if slices.ContainsFunc(ids, func(id uint64) bool { return drift.Between(b.Of(id), b.Of(v.Id)).None() }) {
+			equal = append(equal, v.Id)
 		}
 	}
 	return equal
 }
 
-// commonest returns the sketch that more than half are equal to, or nil. It is Boyer and Moore's vote.
-func commonest(sketches []*pb.Sketch) (found *pb.Sketch) {
-	isOther := func(s *pb.Sketch) bool { return !drift.Between(s, found).None() }
-	lead := 0
-	for _, s := range sketches {
-		if lead == 0 {
-			found = s
-		}
-		if lead++; isOther(s) {
-			lead -= 2
+// commonest returns the sketch that more than half of some keys' voices are equal to, or nil. It is Boyer and Moore's vote.
+func (b *Ballot) commonest(ids []uint64) (found *pb.Sketch) {
+	isEqual := func(id uint64) bool { return found != nil && drift.Between(b.Of(id), found).None() }
+	var lead int64
+	for i, share := range voice.Shares(b.persons(ids)) {
+		if isEqual(ids[i]) {
+			lead += share
+		} else if lead -= share; lead < 0 {
+			found, lead = b.Of(ids[i]), -lead
 		}
 	}
-	if 2*len(slices.DeleteFunc(slices.Clone(sketches), isOther)) <= len(sketches) {
+	var equal voice.Poll
+	for _, id := range ids {
+		equal.Add(b.votes[id].person, isEqual(id))
+	}
+	if !equal.Most() {
 		return nil
 	}
 	return found

@@ -29,17 +29,17 @@ func TestAmongReplicasThatWereExactTheSmallestMishapIsRefused(t *testing.T) {
 		var ballot Ballot
 		for range c.commits {
 			for id := range c.exact {
-				ballot.Vote(uint64(id), "", at(2), true)
+				ballot.Vote(uint64(id), 0, "", at(2), true)
 			}
 			ballot = ballot.Following(&pb.Receipt{Sketch: at(2)})
 		}
 		for id, weight := range c.weights {
-			ballot.Vote(uint64(id), "", at(weight), true)
+			ballot.Vote(uint64(id), 0, "", at(weight), true)
 		}
 		if name == "one has reloaded" {
 			ballot.Reloaded(2, 1)
 		}
-		tally := ballot.Count(Others{ToCome: c.toCome})
+		tally := ballot.Count(Others{ToCome: make([]uint64, c.toCome)})
 		var counted []uint64
 		for _, voter := range tally.Winner.GetVoters() {
 			counted = append(counted, voter.Id)

@@ -17,7 +17,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A Host is the peer that an archive is part of.
@@ -104,14 +103,6 @@ func (a *Archive) Records() []*pb.Checkpoint { return slices.Clone(a.records) }
 
 // Names reports whether one of them names a state.
 func (a *Archive) Names(at *pb.Snapshot) bool { return a.named(at) != nil }
-
-// Inherit shelves a whole state that an older release had borne out.
-func (a *Archive) Inherit(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) {
-	s := a.Stage(of.Stage).Shelf
-	item := s.Hold(of, file, fingerprint, chunks)
-	s.Add(item, nil)
-	a.inherited[item] = true
-}
 
 // Heed takes the conductor's advice, and decides what may go.
 func (a *Archive) Heed(all []*pb.ArchiveAdvice, disk Disk) {

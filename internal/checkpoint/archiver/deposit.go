@@ -76,7 +76,8 @@ func (a *Archive) layout(of *pb.Snapshot) vector.Layout {
 // Deposited takes whether a deposit would survive a loss of power.
 func (a *Archive) Deposited(d *Deposit, ok bool) {
 	s := a.Stage(d.Stage)
-	if s.sealing = false; ok {
+	s.sealing = false
+	if ok {
 		s.deposits = append(s.deposits, d)
 	} else {
 		a.member.DropCopy(d.copy)
@@ -100,7 +101,8 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 		a.member.DropCopy(d.copy)
 		s.fetching = nil
 	}
-	if s.fails = false; offer == nil || s.sealing || slices.ContainsFunc(s.deposits, func(d *Deposit) bool { return d.is(offer) }) {
+	s.fails = false
+	if offer == nil || s.sealing || slices.ContainsFunc(s.deposits, func(d *Deposit) bool { return d.is(offer) }) {
 		return work, nil
 	}
 	if s.fetching == nil {
@@ -126,7 +128,8 @@ func (a *Archive) decide(s *Stage, d *Deposit) bool {
 	}
 	if result != nil && bytes.Equal(receipt.GetDigest(), d.Digest) {
 		as := proto.CloneOf(d.Snapshot)
-		if as.History = receipt.History; a.host.Commit(d.File, as, receipt) != nil {
+		as.History = receipt.History
+		if a.host.Commit(d.File, as, receipt) != nil {
 			return false
 		}
 		var chunks vector.Set

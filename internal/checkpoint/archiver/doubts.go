@@ -53,7 +53,8 @@ func (a *Archive) Progress() (steps uint64) {
 	}
 	for i := range stages {
 		newest := lastWhole(a.models(stages[i:i+1]), math.MaxUint64, false)
-		if steps += newest; newest == 0 {
+		steps += newest
+		if newest == 0 {
 			return 0
 		}
 	}

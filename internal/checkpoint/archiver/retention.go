@@ -125,16 +125,6 @@ func (s *Stage) backups(disk Disk) []*pb.Span {
 	return slices.DeleteFunc(append(slices.Clone(reserved), s.advice.BackedUpBefore, s.advice.BackedUp), func(backup *pb.Span) bool { return backup == nil })
 }
 
-// unpinned are the backups that an older release may have made without telling the ledger. Two that are pinned replace them.
-func (a *Archive) unpinned(s *Stage) (backups []*pb.Span) {
-	for _, item := range s.states() {
-		if a.inherited[item] && item.Step <= s.advice.InheritedStep && s.advice.BackedUpBefore == nil {
-			backups = append(backups, &pb.Span{FromStep: item.Step, ToStep: s.advice.InheritedStep})
-		}
-	}
-	return backups
-}
-
 // ways lead to the backups' steps from the models that their ledgers would go on from. That of an older release names no
 // checkpoint, so it needs that release's own files, even where a checkpoint has since been made of their step.
 func (a *Archive) ways(line []*Stage, s *Stage, models []*model, disk Disk) (ways []*pb.Span, inherited []*shelf.Item) {
@@ -146,24 +136,6 @@ func (a *Archive) ways(line []*Stage, s *Stage, models []*model, disk Disk) (way
 		}
 	}
 	return ways, inherited
-}
-
-// lastInherited returns the newest whole model up to a step that an older release has left, or nil.
-func (a *Archive) lastInherited(line []*Stage, upTo uint64) (newest []*shelf.Item) {
-	byStep, stages := map[uint64][]*shelf.Item{}, map[uint64]int{}
-	for i, s := range line {
-		for _, item := range s.states() {
-			if a.inherited[item] && item.Step <= upTo && stages[item.Step] >= i {
-				byStep[item.Step], stages[item.Step] = append(byStep[item.Step], item), i+1
-			}
-		}
-	}
-	for step, files := range byStep {
-		if stages[step] == len(line) && (newest == nil || step > newest[0].Step) {
-			newest = files
-		}
-	}
-	return newest
 }
 
 func covers(ways []*pb.Span, from, to uint64) bool {

@@ -93,7 +93,8 @@ func BytesToUnpack(recipe, known *pb.Recipe) (size int, _ error) {
 			continue
 		}
 		more, err := unpackedBytes(stage.PackedTensors)
-		if size += more; err != nil || size > mostBytes {
+		size += more
+		if err != nil || size > mostBytes {
 			return 0, errBadlyPacked
 		}
 	}

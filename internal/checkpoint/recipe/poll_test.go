@@ -60,7 +60,7 @@ func TestTheKeyThatCompletesAMajorityAddsNoSettingOfItsOwn(t *testing.T) {
 
 func TestThePollsMembersAreFoundBehindAnyNumberOfAborts(t *testing.T) {
 	reads := 0
-	members, err := recipe.MembersBefore(1000, func(step uint64) (*pb.Receipt, error) {
+	members, _, err := recipe.MembersBefore(1000, func(step uint64) (*pb.Receipt, error) {
 		if reads++; step > 5 {
 			return &pb.Receipt{Step: step, Aborted: "every peer was dropped", AbortsBefore: step - 6}, nil
 		}
@@ -184,5 +184,17 @@ func TestOwnScriptsNeedMostOfThoseWhoTrainedWhoeverIsSeated(t *testing.T) {
 		if isFixed := recipe.Of(kept, 0) != nil; isFixed != c.isFixed {
 			t.Errorf("if %s, the settings are fixed: %v", name, isFixed)
 		}
+	}
+}
+
+func TestOnePersonsKeysFixNoSettings(t *testing.T) {
+	kept, persons := &pb.Recipe{}, map[uint64]uint64{1: 7, 2: 7, 3: 7}
+	for i, rate := range []string{"theirs", "theirs", "theirs", "right", "right"} {
+		id := uint64(i + 1)
+		poll := recipe.Poll{ID: id, Person: persons[id], RunsCode: true, Members: []uint64{1, 2, 3, 4, 5}, Persons: persons, IsRevoked: func(uint64) bool { return false }}
+		kept = poll.Vote(kept, &pb.Recipe_Stage{Settings: map[string]string{"rate": rate}})
+	}
+	if fixed := recipe.Of(kept, 0).GetSettings()["rate"]; fixed != "right" {
+		t.Errorf("the rate is %q", fixed)
 	}
 }

@@ -80,10 +80,23 @@ func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 		lengths = append(lengths, uint64(count(Of(recipe, stage), alignment(run))))
 	}
 	// Without microbatches a trainer may hand in before it knows its next stage, so all are padded to one length.
-	if run.Values = slices.Max(lengths); run.Pipeline.GetMicrobatches() > 0 {
+	run.Values = slices.Max(lengths)
+	if run.Pipeline.GetMicrobatches() > 0 {
 		run.StageValues, run.Pipeline.Ring, run.Pipeline.Overlap = lengths, Of(recipe, 0).Ring, Of(recipe, 0).Overlap
 	}
 	return run
+}
+
+// UnsentBytes is by how much short vectors are shorter than the gradient, as float32, in the stage where that is most.
+func UnsentBytes(recipe *pb.Recipe) (most float64) {
+	for _, stage := range recipe.GetStages() {
+		var values float64
+		for _, tensor := range trained(stage) {
+			values += size(tensor) - sent(tensor)
+		}
+		most = max(most, values*vector.ValueBytes)
+	}
+	return most
 }
 
 // fit says why a recipe cannot be the first of its stage, or is nil.

@@ -47,7 +47,8 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, index int) *pb.Advi
 		advice.Checkpoints = append(advice.Checkpoints, s.nameFor(id, standing, l))
 	}
 	for _, p := range s.custodians {
-		if advice.Custodians = append(advice.Custodians, p.Holder); p.Archive {
+		advice.Custodians = append(advice.Custodians, p.Holder)
+		if p.Archive {
 			step, _ := Reach(p.Standing, s.index)
 			advice.Archives = append(advice.Archives, &pb.ArchiveCopy{Holder: p.Holder, Step: step, FetchedBytes: p.FetchedBytes})
 		}
@@ -135,7 +136,8 @@ func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *
 		advice.Advice.Take = nil // its link is for the stages that the record waits for
 	}
 	for _, p := range s.stock {
-		if advice.MakesFirst = advice.MakesFirst || p.MakesFirst; !p.Archive && len(advice.Peers) < mostPeers {
+		advice.MakesFirst = advice.MakesFirst || p.MakesFirst
+		if !p.Archive && len(advice.Peers) < mostPeers {
 			advice.Peers = append(advice.Peers, p.Holder)
 		}
 	}
@@ -166,7 +168,8 @@ func (r *Registrar) Lag(id uint64, standing *pb.Standing, stage int) checkpoint.
 		best = slices.MinFunc(ways, func(a, b way) int { return cmp.Or(first(!isClosed(a), !isClosed(b)), cmp.Compare(a.bytes, b.bytes)) })
 	}
 	// If nobody has the state, the step waits for all alike.
-	if lag.Bytes, lag.StateBytes = best.bytes, best.stateBytes; isClosed(best) || (len(ways) == 0 && s.first != nil && s.decided() > 0) {
+	lag.Bytes, lag.StateBytes = best.bytes, best.stateBytes
+	if isClosed(best) || (len(ways) == 0 && s.first != nil && s.decided() > 0) {
 		lag.Sourceless = slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.hasPassed(p, s.changedAt()) })
 	}
 	return lag

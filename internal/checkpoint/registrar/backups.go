@@ -14,7 +14,8 @@ func (s *stage) copyable(backup *pb.Span, inheritedStep uint64) *pb.Span {
 		return nil
 	}
 	way := pb.ShallowCopy(backup)
-	if way.ToStep = s.rollbacks().Kept(way.ToStep); way.ToStep < way.FromStep {
+	way.ToStep = s.rollbacks().Kept(way.ToStep)
+	if way.ToStep < way.FromStep {
 		return nil
 	}
 	return way

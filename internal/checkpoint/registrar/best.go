@@ -40,7 +40,8 @@ func (s *stage) chooseBest() {
 				continue
 			}
 			isHad := slices.Contains(held, record.Step) || s.isArchived(record.Step)
-			if named++; isHad {
+			named++
+			if isHad {
 				had++
 			}
 			if isHad || named <= bestKept {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // In production, peers on one computer are one computation and one disk.
@@ -16,10 +17,12 @@ func (r *Registrar) computerOf(p *Peer) uint64 {
 	return computer.Of(p.id(), p.Host)
 }
 
-// checking is the author's team with the first of some others that is on another computer. Without one, its computer computes twice.
+// checking is the author's team with the first of some others that is on another computer, and if any is, another person's.
+// Without one, its computer computes twice.
 func (r *Registrar) checking(author *Peer, others []*Peer, basis pb.Checkpoint_Basis) team {
-	if i := slices.IndexFunc(others, func(p *Peer) bool { return r.computerOf(p) != r.computerOf(author) }); i >= 0 {
-		return team{author.id(), others[i].id(), basis}
+	if apart := those(others, func(p *Peer) bool { return r.computerOf(p) != r.computerOf(author) }); len(apart) > 0 {
+		stranger := slices.IndexFunc(apart, func(p *Peer) bool { return voice.Count(p.Person, author.Person) == 2 })
+		return team{author.id(), apart[max(0, stranger)].id(), basis}
 	}
 	return team{author.id(), others[0].id(), pb.Checkpoint_BASIS_SINGLE}
 }

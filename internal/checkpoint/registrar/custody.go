@@ -61,7 +61,8 @@ func (s *stage) listingOf(record *pb.Checkpoint) listing {
 
 // list adds an older checkpoint than those listed. With no record it is that of step 0.
 func (s *stage) list(record *pb.Checkpoint) {
-	if s.floor = record.GetStep(); record != nil {
+	s.floor = record.GetStep()
+	if record != nil {
 		s.listed = append(s.listed, s.listingOf(record))
 	} else if s.first != nil {
 		s.listed = append(s.listed, listing{Named: &pb.Named{Source: s.source(s.first), Settled: true, Basis: pb.Checkpoint_BASIS_FIRST}})
@@ -137,16 +138,19 @@ func (s *stage) listNewest() {
 	settled, unsettled, regular, interval := 0, 0, 0, s.interval()
 	for i, record := range slices.Backward(s.present) {
 		if !record.Settled {
-			if unsettled++; settled == 0 && unsettled <= 2 {
+			unsettled++
+			if settled == 0 && unsettled <= 2 {
 				s.list(record)
 			}
 			continue
 		}
 		isRegular := lastSettled(s.present[:i])/interval < record.Step/interval
-		if settled++; settled <= 2 || isRegular && s.isHeld(record.Step) {
+		settled++
+		if settled <= 2 || isRegular && s.isHeld(record.Step) {
 			s.list(record)
 		}
-		if regular += unless(!isRegular); regular == 2 {
+		regular += unless(!isRegular)
+		if regular == 2 {
 			break
 		}
 	}

@@ -29,6 +29,9 @@ func TestAnEditionBeginsOnASettledCheckpointOrWaits(t *testing.T) {
 			s.peers[1].Standing = &pb.Standing{Computes: true, Trainer: &pb.Position{Stage: 1, Step: 3}}
 		}, []string{"3 SINGLE?", "3 SINGLE"}},
 		"nobody is left": {[]int{2}, nothing, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, s.config.Last[0].Stateful = true, true, true }, nil},
+		"nobody is left, and none had saved": {[]int{2}, nothing, func(s *swarm) {
+			s.peers[0].dead, s.peers[1].dead, s.config.Last[0].StateNamed = true, true, true
+		}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, c.members...)
@@ -81,5 +84,22 @@ func TestAHaltSettlesNoStateThatOneWhoHasFallenSilentHadDisputed(t *testing.T) {
 	s.Revoke(2)
 	if s.pass(time.Second); !s.IsAtCheckpoint() {
 		t.Errorf("after its revocation the ledger has %v", s.written)
+	}
+}
+
+func TestOnlyInATrialDoesOnePeerSufficeAtAHaltAndOnlyAMemberOfTheLastStep(t *testing.T) {
+	s := newSwarm(t, 2, 1)
+	s.train(3)
+	const member, mover, newcomer = 3, 1, 9
+	for _, c := range []struct {
+		peers              []uint64
+		inTrial, otherwise bool
+	}{{nil, false, false}, {[]uint64{member}, true, false}, {[]uint64{mover}, true, false}, {[]uint64{newcomer}, false, false}, {[]uint64{newcomer, mover}, true, true}} {
+		for isProduction, want := range map[bool]bool{false: c.inTrial, true: c.otherwise} {
+			s.view.IsProduction = isProduction
+			if s.pass(time.Second); s.SufficeAtHalt(1, c.peers) != want {
+				t.Errorf("%v suffice: %v, in production: %v", c.peers, !want, isProduction)
+			}
+		}
 	}
 }

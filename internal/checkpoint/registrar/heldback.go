@@ -48,12 +48,14 @@ func (s *stage) holdBack() {
 	from := s.floor
 	for _, a := range s.audits {
 		for _, step := range []uint64{a.savedStep, a.liveStep} {
-			if step = s.rollbacks().Kept(step); s.rollbacks().Results(step, s.decided()) <= s.mostHeldBack() {
+			step = s.rollbacks().Kept(step)
+			if s.rollbacks().Results(step, s.decided()) <= s.mostHeldBack() {
 				from = min(from, step)
 			}
 		}
 	}
-	if s.heldBack = nil; from == s.floor {
+	s.heldBack = nil
+	if from == s.floor {
 		return
 	}
 	s.heldBack = &pb.Span{Stage: s.index, FromStep: from, ToStep: from}

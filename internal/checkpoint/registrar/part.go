@@ -54,7 +54,8 @@ func (s *stage) advance(now time.Time) outcome {
 		s.part = part{} // a tie has come since the draw
 	}
 	if s.file != nil {
-		if s.take = s.source(snapshotOf(s.step, s.file)); len(s.take.Holders) > 0 {
+		s.take = s.source(snapshotOf(s.step, s.file))
+		if len(s.take.Holders) > 0 {
 			return pending
 		}
 		s.part = part{}
@@ -82,7 +83,8 @@ func (s *stage) advance(now time.Time) outcome {
 	if p := s.outlier(now); p != nil {
 		return s.disagree(now, "its save is unlike the state on which the next step was computed", p, p)
 	}
-	if s.draw(now); now.Sub(s.hopedAt) > hopelessAfter || s.timeouts >= mostTimeouts {
+	s.draw(now)
+	if now.Sub(s.hopedAt) > hopelessAfter || s.timeouts >= mostTimeouts {
 		return hopeless
 	}
 	return pending
@@ -251,13 +253,15 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 		return false // it is alone no longer
 	}
 	// Equal digests need no verdict, and one on its own bytes would later pass for the checker's second computation.
-	if s.check = nil; theirs != nil && own != nil && !checkpoint.Same(theirs.Snapshot, own.Snapshot) {
+	s.check = nil
+	if theirs != nil && own != nil && !checkpoint.Same(theirs.Snapshot, own.Snapshot) {
 		s.check = &pb.Source{Snapshot: theirs.Snapshot, Holders: []*pb.Source_Holder{author.Holder}}
 		for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive && Holds(p.Standing, theirs.Snapshot) }) {
 			s.check.Holders = append(s.check.Holders, p.Holder)
 		}
 		// Neither can dial the other, and their relay may have left. Both dial the archives, which then take the file first.
-		if s.bridged = nil; author.Holder.Address == "" && checker.Holder.Address == "" && theirs.Snapshot.SizeBytes <= 2*own.Snapshot.SizeBytes {
+		s.bridged = nil
+		if author.Holder.Address == "" && checker.Holder.Address == "" && theirs.Snapshot.SizeBytes <= 2*own.Snapshot.SizeBytes {
 			s.bridged = s.check
 		}
 	}
@@ -272,7 +276,8 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	for _, p := range slices.Compact([]*Peer{author, checker}) {
 		if s.saveOf(p, s.step) == nil || (theirs != nil && own != nil) {
 			s.blame(p, func(f *fault) {
-				if f.unsavedAt = (time.Time{}); s.saveOf(p, s.step) == nil && author != checker {
+				f.unsavedAt = (time.Time{})
+				if s.saveOf(p, s.step) == nil && author != checker {
 					f.unsavedAt = now
 				}
 			})

@@ -16,8 +16,9 @@ const (
 	mostUnsettledBytes = 8 << 30
 	// Lone members that take turns are believed after so many times as long as one is, or their results would pile up for ever.
 	mostTurns = 4
-	// The ledger keeps the records of about so many files, which one reply can carry, but so many of each line at least.
-	mostFiles, leastRecords = 2048, 16
+	// The ledger keeps the records of about so many files, which one reply can carry, but so many of each line at least,
+	// and at most: every witness copies them, and an archive has the files of under a hundred.
+	mostFiles, leastRecords, mostRecords = 2048, 16, 256
 )
 
 // A grade is how much a checkpoint rests on. A record gives way only to a higher one of its step.
@@ -67,7 +68,7 @@ func (r *Registrar) IsAtCheckpoint() bool {
 }
 
 func (s *stage) mayHaveState() bool {
-	return s.first != nil || s.last.GetStateful() || s.last.GetSketched() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
+	return s.first != nil || s.last.GetStateful() || s.last.GetStateNamed() || s.last.GetSketched() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
 }
 
 // awaitsCheckpoint is content with one computation, which is never settled, only in a trial, and if some stage can have no second.
@@ -271,7 +272,7 @@ func (s *stage) forgive(now time.Time) {
 // thin keeps the records within their bound. What goes is of steps that were given up, or else leaves the smallest gap
 // for its age. A record whose file somebody has, or an archive had when it was last heard, goes last.
 func (l *line) thin() {
-	if len(l.records) <= max(leastRecords, mostFiles/len(l.stages)) {
+	if len(l.records) <= min(max(leastRecords, mostFiles/len(l.stages)), mostRecords) {
 		return
 	}
 	held, floor, boundaries := l.members[0].heldSteps(), l.members[0].floor, l.boundarySteps()

@@ -46,6 +46,7 @@ type Peer struct {
 	Holder *pb.Source_Holder
 	Host   *pb.Host
 	Name   string
+	Person uint64
 	// Stage is the one of which it is advised, or -1.
 	Stage   int
 	Archive bool
@@ -238,10 +239,12 @@ func (s *stage) hasHad(id uint64) bool {
 }
 
 func (s *stage) hear(now time.Time, p *Peer) {
-	if s.stock = append(s.stock, p); p.Stage != int(s.index) {
+	s.stock = append(s.stock, p)
+	if p.Stage != int(s.index) {
 		return
 	}
-	if s.peers = append(s.peers, p); p.isLeaving() {
+	s.peers = append(s.peers, p)
+	if p.isLeaving() {
 		s.ableAt[p.id()] = time.Time{}
 	} else if p.Computes && !p.Full {
 		s.ableAt[p.id()] = now
@@ -320,7 +323,8 @@ func (r *Registrar) Revoke(id uint64) {
 	r.revoked[id] = true
 	for _, s := range r.stages {
 		delete(s.parties, id)
-		if delete(s.faults, id); s.isDrawn(id) && s.writing == nil {
+		delete(s.faults, id)
+		if s.isDrawn(id) && s.writing == nil {
 			s.part = part{}
 		}
 	}

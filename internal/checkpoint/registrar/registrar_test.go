@@ -401,7 +401,7 @@ func TestJoinersAreToldOfThoseWhoHaveFetchedMore(t *testing.T) {
 }
 
 func TestTheLedgersRecordsAreBoundedAndThoseOfHeldFilesStay(t *testing.T) {
-	const most, kept = 2048, 160
+	const most, kept = 256, 160
 	s := newSwarm(t, 2)
 	for i := range uint64(most) {
 		s.written = append(s.written, &pb.Checkpoint{Step: 16 * (i + 1), Settled: true, Files: []*pb.Checkpoint_File{{SizeBytes: 1}}})

@@ -92,7 +92,8 @@ func (l *line) weighWaysBack(now time.Time) (refusal string) {
 				"start the archive and let it read its disk, or choose a step that `swarmweave checkpoints` lists", s.index, r.wish.ToStep)
 		}
 	}
-	if r.provedAt = cmp.Or(r.provedAt, now); !isProved {
+	r.provedAt = cmp.Or(r.provedAt, now)
+	if !isProved {
 		r.provedAt = time.Time{}
 	}
 	if refusal == "" {

@@ -20,7 +20,8 @@ func (s *stage) wantsSeconders() bool {
 // askSeconders names the members that are to compare an archive's file. It names none if one has those very bytes, or too few have a save.
 func (s *stage) askSeconders(archive *Peer) {
 	theirs, asked := s.saveOf(archive, s.step).GetSnapshot(), s.seconders
-	if s.seconders = nil; !s.wantsSeconders() || theirs == nil || s.hasTwin(theirs) {
+	s.seconders = nil
+	if !s.wantsSeconders() || theirs == nil || s.hasTwin(theirs) {
 		return
 	}
 	able := those(s.peers, func(p *Peer) bool {

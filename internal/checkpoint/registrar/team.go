@@ -165,10 +165,25 @@ func (s *stage) hasTrained(p *Peer, step uint64) bool {
 // hasStandIn reports whether a halted stage's only candidate has made the last step in another stage.
 // One more step would have it believed here, and a halted run makes none.
 func (s *stage) hasStandIn(members []*Peer, step uint64) bool {
-	return s.view.AtBoundary && len(members) == 1 && slices.ContainsFunc(s.stages, func(other *stage) bool {
-		_, wasMember := weighty(other.receipts[step])[members[0].id()]
+	return s.view.AtBoundary && len(members) == 1 && s.wasAnyStagesMember(members[0].id(), step)
+}
+
+func (s *stage) wasAnyStagesMember(id, step uint64) bool {
+	return slices.ContainsFunc(s.stages, func(other *stage) bool {
+		_, wasMember := weighty(other.receipts[step])[id]
 		return wasMember
 	})
+}
+
+// SufficeAtHalt reports whether a stage could settle the checkpoint of its present state with these peers alone.
+func (r *Registrar) SufficeAtHalt(stage int, peers []uint64) bool {
+	if len(peers) != 1 {
+		return len(peers) > 1
+	}
+	s := r.stages[stage]
+	step := s.changedAt()
+	isStranger := len(s.receipts[step].GetMembers()) > 0 && !s.wasAnyStagesMember(peers[0], step)
+	return !r.view.IsProduction && !isStranger && !s.isChallenged(peers[0], step)
 }
 
 func (s *stage) alone(p *Peer, step uint64) team {

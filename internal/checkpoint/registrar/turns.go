@@ -124,7 +124,8 @@ func (s *stage) appointSavers() {
 	rank(fit, func(p *Peer) []int {
 		return []int{unless(!p.Full), unless(!p.Moving), unless(weighs[p.id()]), s.faults[p.id()].count, s.burden(p, true), s.lot(s.newest().GetStep(), p)}
 	})
-	if s.savers = fit[:min(len(fit), Copies)]; s.isLarge() && s.step > s.decided() {
+	s.savers = fit[:min(len(fit), Copies)]
+	if s.isLarge() && s.step > s.decided() {
 		s.asked = idsOf(fit[:min(len(fit), 2)])
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // Silence is not loss, so no timer gives a step up. The organiser is shown how far each stage can get, and decides.
@@ -102,8 +103,11 @@ func (s *stage) noteHang(now time.Time) {
 		reach, _ := Reach(p.Standing, s.index)
 		claimed = max(claimed, min(reach, s.decided()))
 	}
-	trainers := those(s.peers, func(p *Peer) bool { return (p.Computes || p.Stuck) && !p.Archive })
-	if s.hungAt.IsZero() || claimed > s.claimed || 2*len(those(trainers, func(p *Peer) bool { return p.Stuck })) <= len(trainers) {
+	var stuck voice.Poll
+	for _, p := range those(s.peers, func(p *Peer) bool { return (p.Computes || p.Stuck) && !p.Archive }) {
+		stuck.Add(p.Person, p.Stuck)
+	}
+	if s.hungAt.IsZero() || claimed > s.claimed || !stuck.Most() {
 		s.hungAt, s.claimed = now, claimed
 	}
 }
@@ -114,7 +118,8 @@ func (l *line) watch(now time.Time) {
 	}
 	for _, s := range l.members {
 		was := s.shown
-		if s.shown = nil; !slices.ContainsFunc(s.peers, (*Peer).isHeldUp) {
+		s.shown = nil
+		if !slices.ContainsFunc(s.peers, (*Peer).isHeldUp) {
 			continue
 		}
 		reach, found := l.furthest(s.spans(now))

@@ -48,7 +48,8 @@ func (r *Replica) passedAudit(now time.Time, step uint64) uint64 {
 
 func (r *Replica) reviewAudit() {
 	a, undone := &r.duty.audit, r.shelf.Rollbacks()
-	if a.unlike = slices.DeleteFunc(a.unlike, func(own *pb.Snapshot) bool { return undone.Undid(own.Step) }); undone.Undid(a.objection.GetCompared().GetStep()) {
+	a.unlike = slices.DeleteFunc(a.unlike, func(own *pb.Snapshot) bool { return undone.Undid(own.Step) })
+	if undone.Undid(a.objection.GetCompared().GetStep()) {
 		a.objection, a.unlike = nil, nil
 	}
 	_ = r.refoot(func(next *pb.Footing) { next.Begun = next.Begun || r.trainer.At != nil }) // the next review tries again
@@ -62,7 +63,8 @@ func (r *Replica) noteAudit(c *Comparison, verdict *pb.Verdict) {
 	switch {
 	case verdict.Agrees:
 		r.trust(c.Theirs) // if it is stranded, it can replay from that
-		if a.auditedUpTo, a.unlike = step, nil; step > a.objectedIn {
+		a.auditedUpTo, a.unlike = step, nil
+		if step > a.objectedIn {
 			a.objection = nil
 		}
 	case a.objection != nil: // The later ones follow from that one, which the organiser must go back past.

@@ -84,7 +84,8 @@ func (r *Replica) restOn(file *shelf.Item) error {
 		if n.GetUnauditedStep() > next.UnauditedStep { // another archive's word is no better than what that rests on
 			miss(n.UnauditedStep)
 		}
-		if next.UnauditedStep = max(next.UnauditedStep, n.GetUnauditedStep()); file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
+		next.UnauditedStep = max(next.UnauditedStep, n.GetUnauditedStep())
+		if file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
 			return
 		}
 		if !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
@@ -105,10 +106,12 @@ func (r *Replica) trusts(w way) bool {
 // trust notes a checkpoint that the archive has found like its own state. If that fails, it has fewer to replay from, or to export.
 func (r *Replica) trust(file *shelf.Item) {
 	_ = r.refoot(func(next *pb.Footing) {
-		if next.Audited, next.AuditedOn = file.Snapshot, r.footing.mandate.Host; !isSound(file.Named) { // no replay begins with it
+		next.Audited, next.AuditedOn = file.Snapshot, r.footing.mandate.Host
+		if !isSound(file.Named) { // no replay begins with it
 			return
 		}
-		if next.Trusted = file.Snapshot; next.UnauditedStep == 0 {
+		next.Trusted = file.Snapshot
+		if next.UnauditedStep == 0 {
 			next.AuditedStep = file.Step
 		}
 	})

@@ -92,7 +92,8 @@ func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
 		j.lastSince = now
 	}
 	r.NoteTrainer(now, t)
-	if j.isWithheld, j.isFinished = false, r.sleeps && t.Last; j.isFinished {
+	j.isWithheld, j.isFinished = false, r.sleeps && t.Last
+	if j.isFinished {
 		return Leg{Move: Train}, nil
 	}
 	if r.goal() == nil || r.sleeps {
@@ -123,12 +124,14 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 	end := r.goal().Step
 	if r.trainer.Last {
 		isOver := step < r.goal().Step || now.Sub(j.lastSince) > 3*r.patience() // others have gone on, or no checkpoint comes of it
-		if end = max(step, j.resumeAt); !isLive || isOver && step == end {
+		end = max(step, j.resumeAt)
+		if !isLive || isOver && step == end {
 			j.isFinished = true
 			return Leg{Move: Train}, nil
 		}
 	}
-	if j.from, j.file = math.MaxUint64, nil; isLive {
+	j.from, j.file = math.MaxUint64, nil
+	if isLive {
 		j.from = step
 	}
 	if e := r.errand(now); e.why != none {
@@ -150,7 +153,8 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 		leg, err := r.load(now, w)
 		return r.orBeginAnew(now, leg, r.endure(now, err))
 	}
-	if r.goalOrigin().found(); step < end {
+	r.goalOrigin().found()
+	if step < end {
 		return r.apply(now, step, min(end, step+stepsAhead))
 	}
 	return r.arrive(now, step)
@@ -158,14 +162,16 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 
 // load fetches the state that a way begins with, and returns the leg that gives it to the trainer once it is here.
 func (r *Replica) load(now time.Time, w way) (Leg, error) {
-	if r.journey.from = min(r.journey.from, w.step); w.start == scratch {
+	r.journey.from = min(r.journey.from, w.step)
+	if w.start == scratch {
 		return r.initialise(), nil
 	}
 	if w.file != nil {
 		return Leg{Move: Load, File: w.file, Result: w.file.Result()}, nil
 	}
 	item, err := r.shelf.FetchState(now, w.source)
-	if r.journey.file = item; item == nil {
+	r.journey.file = item
+	if item == nil {
 		return Leg{}, err
 	}
 	if err := r.restOn(item); err != nil {
@@ -197,7 +203,8 @@ func (r *Replica) endure(now time.Time, err error) error {
 	if r.awaitsVolunteers() {
 		j.desertedAt = now
 	}
-	if j.stuckSince = cmp.Or(j.stuckSince, now); now.Sub(j.stuckSince) <= giveUpAfter {
+	j.stuckSince = cmp.Or(j.stuckSince, now)
+	if now.Sub(j.stuckSince) <= giveUpAfter {
 		return nil
 	}
 	j.stuckSince, j.isAdrift = now, now.Sub(j.desertedAt) > giveUpAfter
@@ -245,7 +252,8 @@ func (r *Replica) Loaded(leg Leg) {
 	if !isLive {
 		reached = 0
 	}
-	if reached = max(reached, j.resumeAt); leg.why == wrong {
+	reached = max(reached, j.resumeAt)
+	if leg.why == wrong {
 		reached = r.lastComputed() // or a new trainer would go on from its own checkpoint of the state in doubt
 	}
 	before := r.lineage
@@ -263,7 +271,8 @@ func (r *Replica) Loaded(leg Leg) {
 	if leg.File != nil {
 		r.astrayStep = cmp.Or(r.astrayStep, leg.File.Save.GetSketch().GetAstrayStep())
 	}
-	if r.duty.lastAsked = 0; leg.why == wrong {
+	r.duty.lastAsked = 0
+	if leg.why == wrong {
 		r.shelf.Disown(step, leg.File)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
 	}

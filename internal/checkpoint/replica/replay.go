@@ -165,7 +165,8 @@ func (r *Replica) bases(e errand) []way {
 		isUnsettled := w.isUnsettled()
 		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
 		if w.step < r.editions.replayableFrom() {
-			if wasChecked = w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE; r.crossesEdition(w) {
+			wasChecked = w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE
+			if r.crossesEdition(w) {
 				return true
 			}
 		}
@@ -232,7 +233,8 @@ func (r *Replica) prepare(now time.Time, e errand) Leg {
 
 func (r *Replica) abandon(e errand) Leg {
 	d := &r.duty
-	switch d.stuckSince = (time.Time{}); e.why {
+	d.stuckSince = (time.Time{})
+	switch e.why {
 	case wrong:
 		r.strand()
 	case again:

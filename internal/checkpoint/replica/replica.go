@@ -99,7 +99,8 @@ func (r *Replica) Use() {
 // It must come before the member follows the order's schedule. An archive gives each shelf its advice instead.
 func (r *Replica) Heed(order *pb.Order) bool {
 	r.rebind(order.Schedule)
-	if r.heed(order); order.Epoch != 0 && !order.Introduce {
+	r.heed(order)
+	if order.Epoch != 0 && !order.Introduce {
 		r.sleeps = order.Rest.GetSleeps()
 	}
 	if order.Advice.GetGoal() == nil {

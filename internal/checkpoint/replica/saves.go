@@ -83,7 +83,8 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
 	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {
 		r.ask(now, step)
-		if d.asked, d.askedAt, d.askedOf = want, now, r.lineage.number; want.isSecond && !r.isArchive {
+		d.asked, d.askedAt, d.askedOf = want, now, r.lineage.number
+		if want.isSecond && !r.isArchive {
 			r.owe(back, step, math.MaxUint64)
 		}
 		return true, false
@@ -170,6 +171,11 @@ func (r *Replica) Saving(step uint64) Computation {
 	return l.number
 }
 
+// WantsPrivate reports whether a state that nobody has asked for would spare this machine's next start a fetch.
+func (r *Replica) WantsPrivate(of Computation, at *pb.Position) bool {
+	return of >= r.lineage.soundFrom && !r.isInDoubt() && at.Step > 0 && at.Stage == r.duty.stage && r.shelf.Saved(at.Stage, at.Step) == nil
+}
+
 // AddSaved takes a state that the trainer has just saved, from the shelf's Hold.
 func (r *Replica) AddSaved(of Computation, item *shelf.Item, sketch *pb.Sketch) {
 	r.Use()
@@ -190,7 +196,8 @@ func (r *Replica) AddSaved(of Computation, item *shelf.Item, sketch *pb.Sketch) 
 			d.asked = request{}
 		}
 	case isLast && of == d.askedOf && d.asked == request{item.Step, true} && d.second == nil:
-		if d.second = item; checkpoint.Same(first.Snapshot, item.Snapshot) && d.owed.why == back {
+		d.second = item
+		if checkpoint.Same(first.Snapshot, item.Snapshot) && d.owed.why == back {
 			d.owed = errand{}
 		}
 	default:
@@ -247,7 +254,8 @@ func (r *Replica) nextComparison(now time.Time) *Comparison {
 		}
 		receipt := cmp.Or(r.shelf.Receipt(r.goal().Step), r.shelf.Receipt(c.Own.Step+1), r.shelf.Receipt(c.Own.Step))
 		c.IsInherited = c.Own.Step <= receipt.LastInherited()
-		if d.comparing = c; !checkpoint.Same(c.Own.Snapshot, c.Theirs.Snapshot) {
+		d.comparing = c
+		if !checkpoint.Same(c.Own.Snapshot, c.Theirs.Snapshot) {
 			return c
 		}
 		r.Compared(c, true, "")
@@ -264,15 +272,18 @@ func (r *Replica) NotCompared(now time.Time) {
 func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 	d := &r.duty
 	verdict := &pb.Verdict{Attempt: c.attempt, Compared: c.Theirs.Snapshot, Agrees: agrees, Detail: detail}
-	switch d.comparing = nil; {
+	d.comparing = nil
+	switch {
 	case c.Theirs.Stage != d.stage:
 	case c.Own == d.second:
 		r.forgetSecond()
-		if d.verdict, d.asked = verdict, (request{}); !agrees {
+		d.verdict, d.asked = verdict, (request{})
+		if !agrees {
 			r.owe(wrong, 0, math.MaxUint64)
 		}
 	case c.attempt != 0:
-		if d.verdict = verdict; !agrees {
+		d.verdict = verdict
+		if !agrees {
 			d.foundIn = c.attempt
 		}
 	default:

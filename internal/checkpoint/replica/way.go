@@ -72,6 +72,16 @@ func (r *Replica) fromCheckpoints() (ways []way) {
 	return ways
 }
 
+// HasStateOnDisk reports whether a new trainer could come to the stage's state with nothing but this disk.
+func (r *Replica) HasStateOnDisk() bool {
+	end := r.goal().GetStep()
+	return r.inUse && r.goal() != nil && slices.ContainsFunc(r.fromCheckpoints(), func(w way) bool {
+		file := r.shelf.State(w.source.GetSnapshot())
+		isHere := w.start == scratch || file != nil && file.Result() != nil
+		return isHere && !w.isUnsettled() && !r.crossesEdition(w) && r.shelf.Reach(w.step, end) >= end
+	})
+}
+
 func (r *Replica) fromFirst() way {
 	if first := r.goalOrigin().GetFirst(); first != nil {
 		return way{start: named, source: &pb.Source{Snapshot: first.Snapshot}, named: &pb.Named{Settled: true}}
@@ -90,7 +100,8 @@ func (r *Replica) cheapest(end uint64) way {
 		// A live state is given up only for a later one.
 		ways = append([]way{{start: held, step: step}}, slices.DeleteFunc(ways, func(w way) bool { return w.step <= step })...)
 	}
-	if ways = slices.DeleteFunc(ways, func(w way) bool { return w.step > end }); len(ways) == 0 {
+	ways = slices.DeleteFunc(ways, func(w way) bool { return w.step > end })
+	if len(ways) == 0 {
 		return way{start: scratch}
 	}
 	return r.best(prefer(ways, func(w way) bool { return !r.isOverruled(w) }), end)

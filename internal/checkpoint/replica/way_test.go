@@ -354,3 +354,22 @@ func TestARollbackLeadsToTheCheckpointAndNotToAnotherSaveOfItsStep(t *testing.T)
 		t.Errorf("its weights are %d, not %d", r.weights, trueWeights(16))
 	}
 }
+
+func TestAStateIsOnTheDiskOnlyWithItsCheckpointAndEveryResultSince(t *testing.T) {
+	r := newRig(t, false)
+	want := func(isOnDisk bool, when string) {
+		t.Helper()
+		if r.HasStateOnDisk() != isOnDisk {
+			t.Errorf("%s, it is on the disk: %v", when, !isOnDisk)
+		}
+	}
+	r.commit(32)
+	r.name(16)
+	r.name(32)
+	r.commit(35)
+	want(false, "with a checkpoint that only others have")
+	r.catchUp()
+	want(true, "after catching up")
+	r.disk.Drop(r.disk.Results()[1])
+	want(false, "with a result lost")
+}

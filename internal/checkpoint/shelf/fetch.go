@@ -76,7 +76,8 @@ func (s *Shelf) fetchState(now time.Time, source *pb.Source) (*Item, error) {
 	if item.sealed {
 		return nil, nil // it has failed a read, and the next tick lets it go
 	}
-	if item.copy.MostRate = 0; now.Sub(s.hurriedAt) > idleAfter {
+	item.copy.MostRate = 0
+	if now.Sub(s.hurriedAt) > idleAfter {
 		item.copy.MostRate = s.advice.StockRate
 	}
 	return nil, s.fetch(now, it, item, s.route(now, slices.Concat(source.Holders, s.advice.Custodians)))
@@ -92,7 +93,8 @@ func (s *Shelf) refuse(now time.Time, it obstacle, why error) error {
 func (s *Shelf) route(now time.Time, holders []*pb.Source_Holder) (ids []uint64) {
 	for _, holder := range holders {
 		relay := holder.Relay.GetId()
-		if ids = append(ids, holder.Id); s.host.CanReach(holder.Id) || relay == s.member.ID() {
+		ids = append(ids, holder.Id)
+		if s.host.CanReach(holder.Id) || relay == s.member.ID() {
 			relay = 0
 		}
 		s.member.Relay(now, holder.Id, relay)
@@ -247,7 +249,8 @@ func (s *Shelf) Learn(now time.Time, read *Read, isTooOld bool, found ...*pb.Rec
 		s.Note(r)
 	}
 	at := place{read.Stage, read.From}
-	if s.readsAt = now; s.receipts[at] == nil {
+	s.readsAt = now
+	if s.receipts[at] == nil {
 		s.readsAt = now.Add(readAgainAfter)
 	}
 	if isTooOld {

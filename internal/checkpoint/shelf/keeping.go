@@ -62,11 +62,13 @@ func (s *Shelf) Tick(now time.Time) Chores {
 
 // Sealed takes whether an item has been synced. A result is of use to the trainer even if not.
 func (s *Shelf) Sealed(now time.Time, item *Item, ok bool) {
-	if item.copy.EndSync(ok); ok || item.dropped { // which has closed its file
+	item.copy.EndSync(ok)
+	if ok || item.dropped { // which has closed its file
 		item.sealed = true
 		return
 	}
-	if s.NoteFull(now); !item.IsResult() {
+	s.NoteFull(now)
+	if !item.IsResult() {
 		s.Drop(item)
 	}
 }

@@ -135,7 +135,8 @@ func (s *Shelf) NoteFull(now time.Time) { s.fullUntil = now.Add(fullFor) }
 // Pin keeps some files, and the results after a step, until the next call.
 func (s *Shelf) Pin(after uint64, files ...*Item) {
 	s.pinnedAfter, s.pinned = after, files
-	if s.member.KeepAfter(s.keepAfter()); s.advice.GetLarge() && !s.advice.Custodian {
+	s.member.KeepAfter(s.keepAfter())
+	if s.advice.GetLarge() && !s.advice.Custodian {
 		s.member.KeepUnsyncedAfter(after)
 	}
 }

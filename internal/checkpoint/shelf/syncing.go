@@ -54,7 +54,8 @@ func (s *Shelf) rewrite(now time.Time, r *pb.Receipt, result *member.Result) {
 		s.NoteFull(now)
 		return
 	}
-	if item.copy.Fill(result); item.Result() != nil {
+	item.copy.Fill(result)
+	if item.Result() != nil {
 		s.shelveResult(item)
 		return
 	}

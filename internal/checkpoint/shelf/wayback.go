@@ -26,7 +26,8 @@ func (s *Shelf) EndReadBack(r *ReadBack, passed bool) {
 	if s.back.reading != r {
 		return
 	}
-	if s.back.reading = nil; passed {
+	s.back.reading = nil
+	if passed {
 		s.back.wasRead = r
 	}
 }
@@ -73,7 +74,8 @@ func (s *Shelf) pinWay(now time.Time, way *pb.Way) (files []*member.Result, isWh
 		if receipt == nil || !s.passes(receipt) {
 			return nil, false
 		}
-		if step = receipt.Step; receipt.Aborted == "" {
+		step = receipt.Step
+		if receipt.Aborted == "" {
 			files = append(files, s.Result(receipt))
 		}
 	}

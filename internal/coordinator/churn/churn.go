@@ -45,7 +45,8 @@ func (t *Tally) Pass(elapsed time.Duration, peers int) {
 // Watch counts how each of a peer's silences ends. It must be among the lives of its stage.
 func (t *Tally) Watch(now time.Time, l *Life, sign Sign, among iter.Seq[*Life]) {
 	was := l.sign
-	switch l.sign = sign; sign {
+	l.sign = sign
+	switch sign {
 	case Alive:
 		if was == Doubtful {
 			t.hiccups, l.hiccupAt = t.hiccups+1, now

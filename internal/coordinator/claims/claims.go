@@ -59,7 +59,8 @@ func Recipe(founding *pb.Settings, kept, theirs *pb.Recipe, key Key, revoked Rev
 	if err != nil {
 		return kept, withRemedy(err, founding, standing, theirs)
 	}
-	if merged.Replacements = kept.GetReplacements(); len(standing.Stages) < len(kept.GetStages()) {
+	merged.Replacements = kept.GetReplacements()
+	if len(standing.Stages) < len(kept.GetStages()) {
 		merged.Replacements++
 	}
 	for i, stage := range merged.Stages {

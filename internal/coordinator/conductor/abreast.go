@@ -30,6 +30,7 @@ type commons struct {
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
 	largeStage  int
+	unsentBytes float64
 
 	estimator *estimator.Estimator
 	registrar *registrar.Registrar

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
@@ -17,10 +16,10 @@ func (s *stage) admission() admission.Stage {
 		hasLeft := seat.absence(s.tickedAt).GetReason() == pb.Drop_REASON_LEFT
 		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || hasLeft || seat.isOutFor(pb.Drop_REASON_RESTING)
 		return admission.Seat{
-			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
+			ID: seat.id, Person: seat.person, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
 			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1 && seat.absent,
 			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer(), IsSilent: isSilent,
-			IsRefused: seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.hasWaited(),
+			IsRefused: seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.hasWaited(), IsGivenUp: isSilent && s.plans.StageOf(seat.id) < 0,
 		}
 	})
 	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.PipelineAt(s.settings, s.plan, s.step).GetMicrobatches()
@@ -43,23 +42,21 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 	s.refuse(now, seat, seat.rejected)
 }
 
-// hasQuorum reports whether the members are enough to commit.
-// If they are not by the deadline, or cannot be, it aborts the step.
-func (s *stage) hasQuorum(now time.Time) bool {
+// countQuorum notes whether the members are too few to commit. If they are at the deadline, or must stay so, it aborts the step.
+func (s *stage) countQuorum(now time.Time) {
 	known := s.admission()
 	err := known.Shortfall()
-	if s.lacksQuorum = err != nil; s.lacksQuorum && (s.elapsed(now) > s.deadline || known.IsMostlyRefused()) {
+	s.lacksQuorum = err != nil
+	if s.lacksQuorum && (s.isPastDeadline(now) || known.IsHopeless()) {
 		s.abort(now, err.Error())
 	}
-	return !s.lacksQuorum
 }
 
 // awaitsVoters keeps a step with nothing but refused inputs open for a deadline, like any other that falls short.
 // An earlier abort would end the other voters' votes sooner, and leave a refused peer as its own measure.
 func (s *stage) awaitsVoters(now time.Time) bool {
 	waits := func(seat *seat) bool { return seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.waited() <= s.deadline }
-	isOverdue := s.started() && s.elapsed(now) > s.deadline
-	if s.isPipelined() || isOverdue || slices.ContainsFunc(s.seats, (*seat).isMember) || !slices.ContainsFunc(s.seats, waits) {
+	if s.isPipelined() || s.isOverdue(now) || s.has((*seat).isMember) || !s.has(waits) {
 		return false
 	}
 	known := s.admission()

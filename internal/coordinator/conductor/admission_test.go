@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Three of five hand in, and are lost. That one of them later offers a bad input does not make its first one weigh nothing.
@@ -101,5 +104,57 @@ func TestAStepWithOnlyARefusedInputWaitsForTheOtherVoters(t *testing.T) {
 				t.Errorf("beside an input that is %s, the outcome is %v", name, s.outcome)
 			}
 		}
+	}
+}
+
+// replan stores a plan if one is called for.
+func (s *script) replan() {
+	s.config.Settings.GroupMin, s.config.Settings.GroupMax = 16, 64
+	if found := s.Survey(s.now); found != nil {
+		if testkit.Check(s, found.Place()); s.Propose(found) != nil {
+			s.PlanStored(s.now)
+		}
+	}
+}
+
+// afterAStepOfFive has the default deadline.
+func afterAStepOfFive(t *testing.T) *script {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 5)...)
+	s.config.Settings.DeadlineMs = 120_000
+	s.takeOver()
+	s.play(scriptedDeadline, s.holding)
+	s.config.LastReceipts = []*pb.Receipt{s.outcome}
+	s.nextStep()
+	return s
+}
+
+func TestAStepWaitsForSilentVotersOnlyWhileTheyKeepTheirSeats(t *testing.T) {
+	for away, isAborted := range map[time.Duration]bool{survey.SeatKeptFor - 2*time.Second: false, survey.SeatKeptFor + 3*time.Second: true} {
+		s := afterAStepOfFive(t)
+		for i, p := range s.peers {
+			p.dead, p.idle, p.handedInAt = i > 1, i > 1, s.now
+		}
+		for end := s.now.Add(away); s.now.Before(end) && s.outcome == nil; s.replan() {
+			s.play(time.Second, s.holding)
+		}
+		for _, p := range s.peers {
+			p.dead, p.idle = false, false
+		}
+		if s.play(scriptedDeadline, s.holding); (s.outcome.GetAborted() != "") != isAborted || !isAborted && len(s.outcome.GetMembers()) != 5 {
+			t.Errorf("after %v without three of five, the outcome is %v", away, s.outcome)
+		}
+	}
+}
+
+func TestThoseWhoMissARestoresRollCallKeepNoSeatsUnlessTheyAreHeard(t *testing.T) {
+	s := afterAStepOfFive(t)
+	s.config.LeftBehind = []uint64{2, 3, 4, 5}
+	s.takeOver()
+	for i, p := range s.peers {
+		p.dead, p.idle = i > 1, true
+	}
+	s.play(5*time.Second, s.holding)
+	if s.replan(); !slices.Equal(plans.PeersIn(s.plans.Newest(), 0), []uint64{1, 2}) {
+		t.Errorf("the plan is %v", s.plans.Newest())
 	}
 }

@@ -29,7 +29,7 @@ func (s *seat) attends() bool { return s.role != noRole }
 
 // receives reports whether the owners send it the result. A group without members has no owners.
 func (s *seat) receives() bool {
-	return s.isMember() || (s.attends() && slices.ContainsFunc(s.stage.seats, func(other *seat) bool { return other.group == s.group && other.isMember() }))
+	return s.isMember() || (s.attends() && s.stage.has(func(other *seat) bool { return other.group == s.group && other.isMember() }))
 }
 
 // hasLeftSlices reports whether an attendant is gone, and the layout still names it because the result is whole.
@@ -51,7 +51,7 @@ func (s *seat) finalDrop() *pb.Drop {
 
 // callAttendants gives out the roles. A reserve keeps its own for as long as it can, so that no slices move for nothing.
 func (s *stage) callAttendants(now time.Time) {
-	members := s.count((*seat).isMember)
+	members := s.members()
 	disks := s.count(func(seat *seat) bool { return seat.isMember() && seat.gone == nil && seat.disk(now) != warrant.NoDisk })
 	ownerless := members > 0 && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return !seat.attends() && s.mayOwn(seat) })
 	attending, inGroup, changed := 0, make([]int, s.groups), false
@@ -105,7 +105,7 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 }
 
 func (s *seat) isAtHand(now time.Time) bool {
-	return s.isHome() && s.cutOff == nil && s.absence(now) == nil
+	return s.isHome() && s.cutOff == nil && s.isThere(now)
 }
 
 // mayLendDisk is for a seat whose input the conductor has refused, and which otherwise has no say. Without its disk, a production
@@ -123,8 +123,7 @@ func (s *stage) mayWitness(peer *seat) bool {
 // isFitToWitness leaves out a peer to which the result could not get in time.
 // And one that keeps contradicting the others: it cannot be dropped, as it is no member, and would abort every step.
 func (s *stage) isFitToWitness(peer *seat) bool {
-	isCut := func(other *seat) bool { return other.works() && s.areCut(peer, other) }
-	return peer.Disputes() < mostDisputes && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
+	return peer.Disputes() < mostDisputes && !s.isHopeless(peer, inbound) && !s.isCutFromAnyAtWork(peer)
 }
 
 // A peer whose trainer has not handed in for so many steps is no longer taken for one that is merely late.

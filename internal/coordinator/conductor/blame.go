@@ -16,7 +16,7 @@ import (
 type wait struct{ member, owner *seat }
 
 // blameOwners relieves the owners that keep more members waiting than those members do owners. In a tie it relieves the
-// owner too, since that costs nobody its place: but once for each member, and not if the member's link is full or has fallen.
+// owner too, since that costs nobody its place: but once for each member, and not if the member's link is full, has fallen or has faltered, unless the owner falters.
 // It returns the members that are left to blame.
 func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwidth.Link) (blamed []*seat) {
 	owners, members := make([]int, len(s.peers)), make([]int, len(s.peers))
@@ -25,7 +25,7 @@ func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwi
 		members[w.member.index]++
 	}
 	for _, w := range waits {
-		isSuspect := w.member.excused || w.member.wasLightened || link(w.member).Full
+		isSuspect := (w.member.excused || w.member.wasLightened || w.member.hasFaltered || link(w.member).Full) && !w.owner.falter.outlastsHiccup()
 		switch lead := owners[w.owner.index] - members[w.member.index]; {
 		case w.owner.relieved:
 		case w.owner == w.member || lead < 0 || (lead == 0 && isSuspect):
@@ -38,9 +38,10 @@ func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwi
 	return blamed
 }
 
-// relieve is all that trouble as an owner costs a member: its slices. The last owner keeps them, or the step would abort.
+// relieve is all that trouble as an owner costs a member: its slices. The last owner keeps them, or the step would abort,
+// unless it has had until the deadline and another stage has an owner to lend.
 func (s *stage) relieve(owner *seat) {
-	if !s.isLastOwner(owner) {
+	if !s.isLastOwner(owner) || s.couldBorrow {
 		s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", owner.name)
 		owner.relieved, owner.flush = true, true
 		s.acquitSenders(owner)
@@ -59,9 +60,9 @@ type lack struct {
 	parts int
 }
 
-// takes returns the seconds for what is missing now at the pace so far, or 0 until that shows.
+// takes returns the seconds for what is missing now, which is something, at the pace so far, or 0 until that shows.
 func (i *intake) takes(now time.Time, missing int) float64 {
-	if i.later.at.IsZero() || missing > i.later.parts {
+	if missing > i.later.parts {
 		*i = intake{later: lack{now, missing}}
 	} else if now.Sub(i.later.at) >= commit.RoundTrips {
 		i.earlier, i.later = i.later, lack{now, missing}

@@ -10,7 +10,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // outOfBounds says why a seat's hand-in cannot count, whatever its own peer thinks of it, or is nil.
@@ -21,9 +20,9 @@ func (s *seat) outOfBounds() *pb.Drop {
 	return s.rejected
 }
 
-// isWithinBounds reports whether a result that is ready to commit is finite, and keeps within the run's bound on norms.
+// enforceBounds reports whether a result that is ready to commit is finite, and keeps within the run's bound on norms.
 // If not, it has seen to a retry or an abort, or waits a little for guests.
-func (s *stage) isWithinBounds(now time.Time) bool {
+func (s *stage) enforceBounds(now time.Time) bool {
 	s.ripeAt = cmp.Or(s.ripeAt, now)
 	// A guest that has restarted may never have its parts again. The members have measured the result in any case.
 	mayWait := s.settings.Bounds.GetNorm() > 0 && now.Sub(s.ripeAt) < commit.RoundTrips && now.Before(s.round.LastCall())
@@ -35,20 +34,20 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 			return false // its report of what it has measured is on its way
 		}
 	}
-	if !s.isWithinNoise(now) { // noise adds to the norms
+	if !s.enforceNoise(now) { // noise adds to the norms
 		return false
 	}
-	for _, member := range s.seats {
-		if len(reporters) > 0 && member.isMember() && s.enforceBound(now, member, reporters) {
+	for _, member := range those(s.seats, (*seat).isMember) {
+		if isDropped := s.enforceBound(now, member, reporters); isDropped {
 			return false
 		}
 	}
-	return s.isResultWithinBounds(now)
+	return s.enforceResultBound(now)
 }
 
-// isResultWithinBounds hears those who have measured the result. An average of vectors within the bound is within it
+// enforceResultBound hears those who have measured the result. An average of vectors within the bound is within it
 // too, unless some part went unseen or an owner lied.
-func (s *stage) isResultWithinBounds(now time.Time) bool {
+func (s *stage) enforceResultBound(now time.Time) bool {
 	var objectors []*seat
 	content, noise := 0, s.resultNoise()
 	for _, seat := range s.peers {
@@ -119,13 +118,18 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 // A bound on the noise limits that. A target does not, so there it is limited to the hardest values that were found.
 func (s *seat) creditedError() float64 {
 	const mostHardness = 8 // journal/584-one-coder.md
-	if s.partError == nil || !(*s.partError > 0) {
-		return 0
-	}
 	if s.stage.boundsNoise() {
+		return s.toldError()
+	}
+	return min(s.toldError(), mostHardness*s.Coding().MostNoise()*math.Pow(s.stage.settings.Bounds.GetNorm(), 2))
+}
+
+// toldError is the error of its parts' coding, or 0 if it has told nothing that could be one.
+func (s *seat) toldError() float64 {
+	if s.partError != nil && *s.partError > 0 {
 		return *s.partError
 	}
-	return min(*s.partError, mostHardness*s.Coding().MostNoise()*math.Pow(s.stage.settings.Bounds.GetNorm(), 2))
+	return 0
 }
 
 func (s *stage) checkNorm(noise, squares float64) error {
@@ -140,28 +144,4 @@ func (s *stage) resultNoise() (noise float64) {
 		}
 	}
 	return noise
-}
-
-// moved lists the chunks that have changed hands since the attempt's bytes began to move, as a schedule carries them.
-func (s *stage) moved(next []*pb.Slice) []byte {
-	if !s.started() || s.isInDispute() || (s.schedule != nil && s.schedule.Attempt != s.round.Attempt()) {
-		return nil
-	}
-	chunks, _, _ := vector.ParseSet(s.schedule.GetMovedChunks())
-	add := func(from, to uint32) {
-		for chunk := from; chunk < to; chunk++ {
-			chunks.Add(int(chunk))
-		}
-	}
-	if s.schedule == nil { // an earlier conductor may have moved any
-		add(0, uint32(s.layout.Chunks()))
-	}
-	for _, was := range s.schedule.GetSlices() {
-		for _, is := range next {
-			if was.Group == is.Group && was.Owner != is.Owner {
-				add(max(was.From, is.From), min(was.To, is.To))
-			}
-		}
-	}
-	return chunks.Append(nil)
 }

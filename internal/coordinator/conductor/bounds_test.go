@@ -22,7 +22,7 @@ func boundedStage() *stage {
 }
 
 func (s *stage) membersWithinBounds() (members string) {
-	for !s.isWithinBounds(time.Now()) && !s.isDecided() {
+	for !s.enforceBounds(time.Now()) && !s.isDecided() {
 	}
 	for _, seat := range s.seats {
 		if seat.isMember() {

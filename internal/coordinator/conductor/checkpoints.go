@@ -55,8 +55,8 @@ func (c *Conductor) tendStates(now time.Time) {
 	view := c.view(now)
 	c.hadArchive = c.archives.Work(now)
 	c.registrar.Tick(now, view)
-	for _, id := range c.withStandings() {
-		c.pursue(now, c.volunteers[id])
+	for _, v := range inOrder(those(c.everybody(), (*volunteer).hasStanding)) {
+		c.pursue(now, v)
 	}
 	told := map[uint64]bool{}
 	for _, p := range view.Peers {
@@ -64,23 +64,13 @@ func (c *Conductor) tendStates(now time.Time) {
 		if told[id] || !c.registrar.Awaits(p) {
 			continue
 		}
-		if told[id] = true; p.Archive {
+		told[id] = true
+		if p.Archive {
 			c.orderArchive(id)
 		} else if v := c.volunteers[id]; now.Sub(v.orderedAt) >= viewEvery {
 			c.order(v, now, v.reminder(now))
 		}
 	}
-}
-
-// withStandings is in order, so that the same events send the same orders.
-func (c *Conductor) withStandings() (ids []uint64) {
-	for id, v := range c.volunteers {
-		if v.last.GetStanding() != nil {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	return ids
 }
 
 // A conductor that hears no volunteer calls none dead. But an archive's checkpoint does not wait for them longer than this.
@@ -98,7 +88,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		}
 		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
-				Standing: standing, Holder: v.way(), Host: v.last.Host, Name: v.name, Stage: c.advisedStage(v),
+				Standing: standing, Holder: v.way(), Host: v.last.Host, Name: v.name, Person: v.person, Stage: c.advisedStage(v),
 				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt), Moving: max(0, c.plans.StageOf(v.id)) != c.advisedStage(v),
 			})
 		}
@@ -159,11 +149,11 @@ func (c *commons) advise(now time.Time, v *volunteer) (advice *pb.Advice, stay *
 	return advice, new(!standing.Parting || v.standing() != nil && v.serves(now) && c.registrar.Needs(v.id))
 }
 
-// rollBack ends the open step of a stage whose last steps the organiser gives up, and reports whether it did.
-func (s *stage) rollBack(now time.Time) bool {
+// rollBack ends the open step of a stage whose last steps the organiser gives up, even in a run that is paused or stopped.
+func (s *stage) rollBack(now time.Time) {
 	rollback, rewinds := s.registrar.Rollback(s.index)
 	if rollback == nil || s.plan == nil {
-		return false
+		return
 	}
 	why := "the organiser has given up steps that nobody who answers has"
 	if rewinds {
@@ -172,13 +162,7 @@ func (s *stage) rollBack(now time.Time) bool {
 	receipt := s.receipt(now)
 	receipt.Members, receipt.Slices, receipt.Rollbacks = nil, nil, checkpoint.Rollbacks(receipt.Rollbacks).With(rollback)
 	receipt.Aborted = fmt.Sprintf("%s, so the stage goes back to its state after step %d", why, rollback.ToStep)
-	return s.endForRollback(func() { s.store(now, receipt) })
-}
-
-// endForRollback lets a step end even in a run that is paused or stopped, and reports whether it did.
-func (s *stage) endForRollback(end func()) bool {
 	s.rollsBack = true
-	end()
+	s.store(now, receipt)
 	s.rollsBack = s.isDecided()
-	return s.isDecided()
 }

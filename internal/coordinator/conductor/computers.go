@@ -22,7 +22,7 @@ func (s *seat) disk(now time.Time) warrant.Disk {
 		theirs := other.ownDisk(now)
 		return theirs > own || theirs == own && other.index < s.index
 	}
-	if s.sharesComputer && s.stage.isProduction() && slices.ContainsFunc(s.stage.seats, isBetter) {
+	if s.sharesComputer && s.stage.isProduction() && s.stage.has(isBetter) {
 		return warrant.NoDisk
 	}
 	return own
@@ -33,7 +33,8 @@ func (s *stage) noteSharers() {
 	seated := make(map[uint64]*seat, len(s.seats))
 	for _, seat := range s.seats {
 		first := seated[seat.computer()]
-		if seat.sharesComputer = first != nil; first != nil {
+		seat.sharesComputer = first != nil
+		if first != nil {
 			first.sharesComputer = true
 		} else {
 			seated[seat.computer()] = seat

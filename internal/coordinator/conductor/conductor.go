@@ -3,7 +3,6 @@ package conductor
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +27,8 @@ type Config struct {
 	Settings    *pb.Settings
 	ChunkValues int
 	Epoch       uint64
+	// UnsentBytes is recipe.UnsentBytes of the run's recipe.
+	UnsentBytes float64
 	// Plans are in order. They include every plan that is, or will be, in force for an undecided step.
 	Plans []*pb.Plan
 	// LastReceipts has each stage's last receipt, or nil.
@@ -36,6 +37,8 @@ type Config struct {
 	// machine saw the last write to it, or zero.
 	Record     *pb.RoundRecord
 	RecordedAt time.Time
+	// LeftBehind are the peers of a restored plan that have missed its roll call. They keep no seats until they are heard.
+	LeftBehind []uint64
 	// Entries are all that the ledger keeps of a pipeline's log.
 	Entries []*pb.Entry
 	Log     *slog.Logger
@@ -94,7 +97,7 @@ func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{abreast: config.Abreast, relay: routes.Relay{Rate: config.RelayRate}}
 	c.commons = &commons{
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: plans.Open(config.Plans), surveyor: survey.NewSurveyor(), chunkValues: config.ChunkValues,
-		layout:    allreduce.LayoutOf(config.Settings, config.ChunkValues),
+		layout: allreduce.LayoutOf(config.Settings, config.ChunkValues), unsentBytes: config.UnsentBytes,
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
 	}
@@ -104,8 +107,9 @@ func New(now time.Time, config Config) *Conductor {
 	last := make([]*pb.Receipt, config.Settings.Stages)
 	copy(last, config.LastReceipts)
 	for index, receipt := range last {
-		s := &stage{commons: c.commons, index: index, last: receipt, lastBeforeTerm: receipt, recentStarts: map[uint64]time.Time{}}
-		if s.layout = c.layout; index < len(c.settings.StageValues) {
+		s := &stage{commons: c.commons, index: index, last: receipt, recentStarts: map[uint64]time.Time{}}
+		s.layout = c.layout
+		if index < len(c.settings.StageValues) {
 			s.layout.Values = int(c.settings.StageValues[index])
 		}
 		c.stages = append(c.stages, s)
@@ -117,17 +121,10 @@ func New(now time.Time, config Config) *Conductor {
 	c.noteSuspensions()
 	for _, s := range c.stages {
 		s.open(now)
-		s.recovering = len(s.seats) > 0
-		for _, member := range s.last.GetMembers() {
-			if seat := s.seatOf[member.Id]; seat != nil {
-				seat.name, seat.handedInFor = member.Name, s.last.Step // a receipt may have to name it before it is heard
-			}
-		}
-		for _, drop := range s.last.GetDropped() {
-			if seat := s.seatOf[drop.Id]; seat != nil {
-				seat.name = drop.Name
-			}
-		}
+		s.beginRecovery()
+	}
+	for _, id := range config.LeftBehind {
+		c.volunteer(now, id).wasLeftBehind = true
 	}
 	c.openQueue(config.Entries)
 	c.turnPassages(now)
@@ -161,7 +158,7 @@ func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Work, order.Duties, order.Suspended = v.work, v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
-	order.Unarchived = v.last.GetStanding() != nil && (!c.hadArchive || !c.archives.Work(now))
+	order.Unarchived = v.hasStanding() && (!c.hadArchive || !c.archives.Work(now))
 	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.directions.Ways, v.directions.Calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
@@ -170,6 +167,7 @@ func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
 type Arrival struct {
 	ID     uint64
 	Name   string
+	Person uint64 // see package voice
 	Report *pb.Report
 }
 
@@ -189,6 +187,7 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 			continue
 		}
 		v := c.volunteer(now, a.ID)
+		v.person = a.Person
 		wasAt := v.last.GetStep()
 		if c.hear(now, v, a) {
 			heard, moved = append(heard, v), moved || v.isMisseated(wasAt)
@@ -205,7 +204,8 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		}
 		for _, place := range v.places() {
 			s := place.stage
-			if s.heard = append(s.heard, place); len(s.heard) == 1 {
+			s.heard = append(s.heard, place)
+			if len(s.heard) == 1 {
 				stages = append(stages, s)
 			}
 		}
@@ -283,10 +283,10 @@ func (c *Conductor) Tick(now time.Time) {
 	c.recordRounds(now)
 	c.watchTrainers(now)
 	c.lead(now)
-	ids := slices.Sorted(maps.Keys(c.volunteers))
-	c.findWays(ids)
-	for _, id := range ids {
-		switch v := c.volunteers[id]; {
+	everybody := inOrder(c.everybody())
+	c.findWays(everybody)
+	for _, v := range everybody {
+		switch {
 		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
 			c.forget(v)
 		case max(now.Sub(v.orderedAt), now.Sub(v.remindedAt)) >= c.beat().remind && now.Sub(v.ReportedAt) < forgetAfter:
@@ -348,11 +348,7 @@ func (c *Conductor) Resume(now time.Time) {
 // close tells the stage's peers of its receipt, and opens the next step.
 func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	assert.That(receipt.Step >= s.step, "no step is decided twice")
-	for _, drop := range receipt.Dropped {
-		if seat := s.seatOf[drop.Id]; seat != nil {
-			seat.name = cmp.Or(seat.name, drop.Name) // the roster's
-		}
-	}
+	s.takeNames(receipt)
 	for _, seat := range s.seats {
 		if seat.isHome() {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
@@ -365,6 +361,15 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)
 	s.mayWait = true
+}
+
+// takeNames names the seats that have yet to be heard as a receipt's drops do, which is by the roster.
+func (s *stage) takeNames(receipt *pb.Receipt) {
+	for _, drop := range receipt.GetDropped() {
+		if seat := s.seatOf[drop.Id]; seat != nil {
+			seat.name = cmp.Or(seat.name, drop.Name)
+		}
+	}
 }
 
 // rehome gives each volunteer the seat whose orders it gets. A peer that a new plan moves has two for a
@@ -395,11 +400,5 @@ func (c *Conductor) rehome() {
 
 // Connected counts the peers that have reported lately.
 func (c *Conductor) Connected(now time.Time) int {
-	count := 0
-	for _, v := range c.volunteers {
-		if v.hello != nil && now.Sub(v.ReportedAt) < commit.SilentAfter {
-			count++
-		}
-	}
-	return count
+	return len(those(c.everybody(), func(v *volunteer) bool { return v.hello != nil && now.Sub(v.ReportedAt) < commit.SilentAfter }))
 }

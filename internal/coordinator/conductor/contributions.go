@@ -24,7 +24,8 @@ type workload struct {
 
 // followStep takes the stage's step, or nil while that is not open.
 func (s *stage) followStep(now time.Time, work *step.Step) {
-	if s.followed, s.listed, s.areAll = work, nil, false; work != nil {
+	s.followed, s.listed, s.areAll = work, nil, false
+	if work != nil {
 		s.listed, s.areAll = work.Members(s.index)
 	}
 	if s.isDecided() && s.verdict.Aborted == "" && s.awaitsContributions() {
@@ -40,7 +41,7 @@ func (s *stage) followStep(now time.Time, work *step.Step) {
 		if seat.hello != nil {
 			s.noteHandIn(now, seat)
 		}
-		isVoid := seat.Known() && !seat.mayCount(seat.contributions, seat.Weight())
+		isVoid := !seat.mayCount(seat.contributions, seat.Weight())
 		if isVoid || (s.areAll && seat.isExpected() && !s.lists(seat)) {
 			s.take(now, seat, &pb.HandIn{Id: allreduce.NoData})
 			s.changed = s.changed || seat.isMember() // only a schedule can tell the owners
@@ -51,7 +52,7 @@ func (s *stage) followStep(now time.Time, work *step.Step) {
 	case s.round.IsTimed():
 	case s.areAll:
 		s.start(now, now)
-	case !s.started() && slices.ContainsFunc(s.seats, hasContributed):
+	case !s.started() && s.has(hasContributed):
 		s.start(now, time.Time{})
 	}
 }
@@ -64,7 +65,8 @@ func (s *stage) lists(seat *seat) bool {
 func (s *seat) mayCount(contributions []*pb.Contribution, weight float64) bool {
 	sum := 0.0
 	for _, c := range contributions {
-		if sum += c.Weight; c.Seat != contributions[0].Seat || s.stage.followed.Voids(s.stage.index, s.idOf(c)) {
+		sum += c.Weight
+		if c.Seat != contributions[0].Seat || s.stage.followed.Voids(s.stage.index, s.idOf(c)) {
 			return false
 		}
 	}
@@ -113,6 +115,9 @@ func (s *seat) sendsNamed() bool {
 	return s.hasNamed(s.handIn())
 }
 
+// hasRestarted reports whether the peer has been heard since it lost that hand-in.
+func (s *seat) hasRestarted() bool { return s.Known() && s.last.GetLife() != 0 && !s.sendsNamed() }
+
 // hasHandedIn is false of a seat that has its weight of 0 from the conductor, as the step needs nothing of it.
 func (s *seat) hasHandedIn() bool {
 	return s.Known() && (!s.stage.isPipelined() || len(s.contributions) > 0 || s.offer() != nil)
@@ -142,15 +147,15 @@ func (s *stage) awaitsContributions() bool {
 
 // holdsMeansBack reports whether the owners must be told to wait. While some member has yet to hand in, they do anyway.
 func (s *stage) holdsMeansBack() bool {
-	return s.isPipelined() && s.started() && !slices.ContainsFunc(s.seats, (*seat).isExpected) && s.awaitsContributions()
+	return s.started() && s.awaitsContributions() && !s.has((*seat).isExpected)
 }
 
 // reviewContributions finds those that the round cannot have.
 func (s *stage) reviewContributions() {
 	s.dropped, s.refused = nil, nil
 	for _, c := range s.listed {
-		switch seat := s.seatOf[c.Peer]; {
-		case seat == nil || seat.guest:
+		switch seat := s.ownSeat(c.Peer); {
+		case seat == nil:
 			s.dropped = append(s.dropped, c.ID)
 		case seat.rejected.GetReason() == pb.Drop_REASON_BAD_INPUT && seat.hasAmong(seat.contributions, c.ID):
 			s.refused = append(s.refused, c.ID)
@@ -176,13 +181,10 @@ func (s *seat) hasLost(id step.ID) bool {
 	return s.gone != nil || (hasReported && !isHeld)
 }
 
-// roundNews is what the stage's step is to know. A contribution that is still on its way counts as delivered, so that a fence
+// roundNews is what the step that the stage follows is to know. A contribution that is still on its way counts as delivered, so that a fence
 // spares it: a peer may outlive its trainer, and the round says so if it is lost after all.
 func (s *stage) roundNews() step.Round {
 	news := step.Round{Dropped: s.dropped, Refused: s.refused, Failure: s.verdict.GetAborted()}
-	if s.followed == nil {
-		return news
-	}
 	for _, seat := range those(s.seats, (*seat).isMember) {
 		for _, c := range seat.contributions {
 			news.Delivered = append(news.Delivered, message.ToContribution(c, seat.id, s.followed.Width(s.index)))
@@ -195,8 +197,8 @@ func (s *stage) roundNews() step.Round {
 }
 
 // mayContribute is false if the open round would not take a further contribution of the seat, or would lose an earlier one by that.
-func (s *stage) mayContribute(_ time.Time, seat *seat) bool {
+func (s *stage) mayContribute(seat *seat) bool {
 	isBarred := seat.isOutFor(pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF) || seat.IsRejected() || seat.rejected != nil || seat.cutOff != nil
-	hasRestarted := seat.isCounted() && seat.last.GetLife() != 0 && !seat.sendsNamed()
+	hasRestarted := seat.isMember() && seat.hasRestarted()
 	return !isBarred && !hasRestarted
 }

@@ -15,14 +15,16 @@ const cutPatience = 500 * time.Millisecond
 // settleCuts deals with peers that the conductor hears but that do not hear each other. Those that the planner would
 // rather do without count as gone, which drops only the ones whose parts are still needed.
 func (s *stage) settleCuts(now time.Time) {
-	if s.findCuts(now); !s.cutsAreRipe || s.round.IsSettled() {
+	s.findCuts(now)
+	if !s.cutsAreRipe || s.round.IsSettled() {
 		return
 	}
 	for _, i := range s.sparingTheLastOwner(s.situation(now).Severs()) {
 		seat := s.peers[i]
 		seat.cutOff = seat.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", seat.cuts)
 		// A link that has just slowed leaves pings unanswered too. But a cut that has outlasted its appeal gets no second.
-		if seat.gone = seat.cutOff; !s.lastDropped(seat, pb.Drop_REASON_CUT_OFF) {
+		seat.gone = seat.cutOff
+		if s.last.DropOf(seat.id).GetReason() != pb.Drop_REASON_CUT_OFF {
 			seat.appealUntil = now.Add(commit.SilentAfter)
 		}
 	}
@@ -63,6 +65,10 @@ func (s *stage) areCut(a, b *seat) bool {
 	return isCut(a, b) || isCut(b, a)
 }
 
+func (s *stage) isCutFromAnyAtWork(peer *seat) bool {
+	return slices.ContainsFunc(s.peers, func(other *seat) bool { return other.works() && s.areCut(peer, other) })
+}
+
 // findCuts notes who is cut from whom. Cuts are ripe once they have stopped spreading, or have had long enough to.
 func (s *stage) findCuts(now time.Time) {
 	found, ripe, overripe := false, true, false
@@ -99,9 +105,4 @@ func (s *stage) isCut() bool {
 	return slices.ContainsFunc(s.pacer.Flows, func(f *pacer.Flow) bool {
 		return network.IsCut(f.From, f.To) && s.peers[f.From].works() && s.peers[f.To].works()
 	})
-}
-
-// lastDropped reports whether the last step went without a peer for a reason.
-func (s *stage) lastDropped(seat *seat, reason pb.Drop_Reason) bool {
-	return s.last.DropOf(seat.id).GetReason() == reason
 }

@@ -3,7 +3,6 @@ package conductor
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -62,7 +61,8 @@ func (s *stage) hasMissedDeadline(now time.Time, seat *seat) bool {
 func (s *stage) dropTheAbsent(now time.Time) {
 	for _, seat := range s.seats {
 		hasAnswered := seat.last.GetEpoch() == s.epoch && seat.last.GetSerial() == s.schedule.GetSerial() && !s.announcedAt.Before(s.reprievedAt)
-		if seat.isActive() && !seat.Known() && hasAnswered && s.hasMissedDeadline(now, seat) && s.round.Drop(now, seat.index, s.round.HardEnd()) {
+		isAbsent := seat.isActive() && !seat.Known() && hasAnswered && s.hasMissedDeadline(now, seat)
+		if isAbsent && s.round.Drop(now, seat.index, s.round.HardEnd()) {
 			s.noteAbsent(now, seat)
 		}
 	}
@@ -71,9 +71,15 @@ func (s *stage) dropTheAbsent(now time.Time) {
 // dropTheDoomed proposes to drop the members that cannot make their due times.
 func (s *stage) dropTheDoomed(now time.Time) {
 	var doomed []int
-	for i, seat := range s.seats {
-		if seat.isSender() && s.isDoomed(now, seat) {
-			doomed = append(doomed, i)
+	for _, seat := range those(s.seats, (*seat).isSender) {
+		switch {
+		case s.looksDoomed(now, seat):
+			seat.doomedAt = cmp.Or(seat.doomedAt, now)
+			if now.Sub(seat.doomedAt) > doomedFor {
+				doomed = append(doomed, seat.index)
+			}
+		case seat.progress != nil:
+			seat.doomedAt = time.Time{}
 		}
 	}
 	// Until waiting for them costs the others time, their links may as well recover.
@@ -88,20 +94,13 @@ func (s *stage) dropTheDoomed(now time.Time) {
 	}
 }
 
-// isDoomed reports whether it is clear by now that a member's uplink will miss the deadline.
-func (s *stage) isDoomed(now time.Time, seat *seat) bool {
+// looksDoomed reports whether a member's uplink is forecast to miss the deadline by far.
+func (s *stage) looksDoomed(now time.Time, seat *seat) bool {
 	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
-	up := s.up(seat)
 	if !s.isHopeless(seat, outbound) {
 		left *= doomMargin
 	}
-	slow := up.Full && !s.canMeetDeadline(seat) && s.outlook.Members[seat.index].Sent > left
-	if slow {
-		seat.doomedAt = cmp.Or(seat.doomedAt, now)
-	} else if seat.progress != nil {
-		seat.doomedAt = time.Time{}
-	}
-	return slow && now.Sub(seat.doomedAt) > doomedFor
+	return s.up(seat).Full && !s.canMeetDeadline(seat) && s.outlook.Members[seat.index].Sent > left
 }
 
 // withoutTheDoomed keeps uploads that will never end from hiding what the others could gain.
@@ -127,7 +126,8 @@ func (s *stage) noteSlow(now time.Time, seat *seat) {
 	why := seat.dropped(pb.Drop_REASON_TOO_SLOW, "its upload did not finish within the deadline of %v", s.deadline)
 	// A link that was never found full gets the benefit of the doubt, once.
 	suspect := s.up(seat).Limited || seat.overdue
-	if seat.quarantined, seat.overdue = suspect && !s.canMeetDeadline(seat), true; seat.quarantined {
+	seat.quarantined, seat.overdue = suspect && !s.canMeetDeadline(seat), true
+	if seat.quarantined {
 		why = s.tooSlow(seat)
 	}
 	s.noteDrop(now, seat, why)
@@ -147,12 +147,13 @@ func (s *stage) tooSlow(seat *seat) *pb.Drop {
 // the other end of a probe, the next round is their trial.
 func (s *stage) reviewSlowLinks(now time.Time) {
 	serves := func(seat *seat) bool {
-		return !seat.quarantined && !seat.absent && seat.aggregates() && seat.absence(now) == nil
+		return !seat.quarantined && !seat.absent && seat.aggregates() && seat.isThere(now)
 	}
-	trial := !s.started() && !slices.ContainsFunc(s.seats, serves)
+	trial := !s.started() && !s.has(serves)
 	for _, seat := range s.seats {
 		slow := !s.canMeetDeadline(seat)
-		if seat.quarantined = seat.quarantined && !trial && slow; seat.quarantined || (slow && !seat.isMember() && s.up(seat).Limited) {
+		seat.quarantined = seat.quarantined && !trial && slow
+		if seat.quarantined || (slow && !seat.isMember() && s.up(seat).Limited) {
 			s.probe(now, seat, outbound, provenMargin*s.neededRate(outbound))
 		}
 		if s.isAppealing(now, seat) && seat.probes.IsRising(now) {

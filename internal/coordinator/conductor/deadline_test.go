@@ -783,3 +783,17 @@ func TestAFalteringOwnerGetsNoTimeToSendWhatItHadOwned(t *testing.T) {
 		t.Errorf("it is due after %v", s.elapsed(s.round.Due(faltering)))
 	}
 }
+
+func TestOfTwoTheOwnerThatTakesNoPartsLosesItsSlicesBeforeTheSenderItsPlace(t *testing.T) {
+	const stuck, sender = 0, 1
+	s := newScript(t, fastLink, fastLink)
+	s.play(scriptedDeadline+time.Second, func(seat int) *pb.Progress {
+		if seat == stuck && !s.seats[stuck].relieved {
+			return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: sender, PartsMissing: 10}}}
+		}
+		return waiting(seat)
+	})
+	if s.owns(s.seats[stuck]) || !s.seats[sender].isMember() {
+		t.Errorf("the slices are %v, and the sender's drop is %v", s.slices, s.seats[sender].drop)
+	}
+}

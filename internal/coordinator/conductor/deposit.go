@@ -30,7 +30,7 @@ func (s *stage) archived() keepers.Stage {
 func (s *stage) offer() *pb.Source { return s.archives.Offer(s.index, s.step) }
 
 func (s *stage) makesFirst() bool {
-	return slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding().GetMakesFirst() })
+	return s.has(func(seat *seat) bool { return seat.last.GetStanding().GetMakesFirst() })
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {

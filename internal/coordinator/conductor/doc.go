@@ -9,13 +9,15 @@
 //
 // Start with Conductor, and then with stage.tick, which does these things in order:
 //
-//  1. Measure: give the estimator traffic to go by (model, rehearsal).
-//  2. Call the roll: find who is gone and who is back (roll, returns, state, cuts, guests).
-//  3. Keep time: a late sender is dropped, a stuck owner loses its slices, and a slow download is not
-//     waited for (deadline, blame, downloads). Then the round reviews its members (membership).
-//  4. Slice: show the planner the situation, and follow its plan (situation, links, slices, flows, precision).
-//  5. Decide: check the hand-ins, and commit or abort (admission, sketches, bounds, decide, warrant, keepers, record).
-//  6. Pace: show package pacer the round, and pass on its rates (pace, large).
+//  1. findWhoIsThere: measure the links of an idle stage (model, rehearsal), and find who is gone and who is back
+//     (roll, returns, state, cuts, guests, attendants, haste, waits).
+//  2. keepTime: find who holds the round up (deadline, uploads, blame, downloads).
+//  3. fixMembers: have the round drop those (membership).
+//  4. layOut: show the planner the situation, and follow its plan (situation, links, slices, flows, precision, noise).
+//  5. decide: check the hand-ins, and commit or abort (admission, sketches, bounds, guard, warrant, keepers, verdict).
+//  6. announce and setPace: tell the peers their schedule and their rates (schedule, large, pace).
+//
+// Between ticks, reports arrive (handins). A peer is a volunteer for as long as it is heard, and has a seat in each step.
 //
 // Around the rounds are the plans (plans, survey), a pipeline's steps (pipeline, passage, work, stall, outcome, contributions),
 // the checkpoints and archives, the start of an epoch (takeover), and the sharing of the conductor's own time among stages (turns, abreast).

@@ -28,38 +28,30 @@ type transfer struct {
 
 func (d *transfer) restart() { d.waitUntil = time.Time{} }
 
-// isOverdue takes how much is missing now.
-func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration) bool {
+// note takes how much is missing now.
+func (d *transfer) note(now time.Time, missing int, perChunk time.Duration) {
 	if most := now.Add(commit.RoundTrips); d.waitUntil.IsZero() {
 		d.waitUntil = most
 	} else if missing < d.missing {
 		d.waitUntil = slices.MinFunc([]time.Time{most, d.waitUntil.Add(time.Duration(d.missing-missing) * perChunk)}, time.Time.Compare)
 	}
 	d.missing = missing
-	return now.After(d.waitUntil)
 }
+
+func (d *transfer) isOverdue(now time.Time) bool { return now.After(d.waitUntil) }
 
 func (s *stage) timePerChunk() time.Duration { return s.deadline / time.Duration(s.layout.Chunks()) }
 
-// blameDownloads finds the downloads that are too slow to wait for. While too few hold the result for a commit, the
-// cause may be an owner, which loses its slices once the deadline has passed, or sooner if that is plain.
-func (s *stage) blameDownloads(now time.Time) {
-	for _, seat := range s.peers {
-		seat.falter.note(now, seat.IsQuiet(now))
-	}
+// findOverdueDownloads gives up on those that are too slow to wait for, and lists the seats whose results are overdue.
+func (s *stage) findOverdueDownloads(now time.Time) (overdue []*seat) {
 	settled := s.round.IsSettled()
 	isLate := s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips)
 	wantsResults := isLate && !s.isWeightless() && !s.isStale() && !s.awaitsContributions()
 	watching := settled || (wantsResults && s.areOwnersReady(now))
 	// Once enough disks have the result, a repair or a new leader is an excuse for one second only.
 	isOverdue := s.elapsed(now) > s.deadline+commit.RoundTrips*3/4 && s.count((*seat).keeps) >= commit.Copies
-	isOver := func(seat *seat) bool { // however fast it is. Only a late repair is an excuse, and none for a link that has fallen.
-		isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat))
-		return s.elapsed(now) > s.deadline+commit.RoundTrips/4 && !isExcused
-	}
 	isFresh := settled && !s.wasSettled && s.elapsed(now) < s.deadline // a wait for an owner is not held against a member
 	s.wasSettled = settled
-	var overdue []*seat
 	for _, seat := range s.seats {
 		receives := seat.isActive() || (settled && seat.attends())
 		isAwaited := receives && !seat.IsQuiet(now) && !seat.holds()
@@ -69,21 +61,38 @@ func (s *stage) blameDownloads(now time.Time) {
 		case !watching || isFresh || !isAwaited:
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
-		case d.isOverdue(now, s.awaitedBy(seat), s.timePerChunk()) || (settled && isOver(seat)):
-			overdue = append(overdue, seat)
-			d.lagging = d.lagging || settled
+		default:
+			d.note(now, s.awaitedBy(seat), s.timePerChunk())
+			if d.isOverdue(now) || (settled && s.isDownloadOver(now, seat)) {
+				overdue = append(overdue, seat)
+				d.lagging = d.lagging || settled
+			}
 		}
 	}
-	if settled || len(overdue) == 0 {
+	return overdue
+}
+
+// isDownloadOver is true past the deadline, however fast that is. Only a late repair is an excuse, and none for a link that has fallen.
+func (s *stage) isDownloadOver(now time.Time, seat *seat) bool {
+	isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat))
+	return s.elapsed(now) > s.deadline+commit.RoundTrips/4 && !isExcused
+}
+
+// blameDownloads looks for the cause of overdue results. While too few hold the result for a commit, that may be an owner,
+// which loses its slices once the deadline has passed, or sooner if that is plain.
+func (s *stage) blameDownloads(now time.Time) {
+	overdue := s.findOverdueDownloads(now)
+	if s.round.IsSettled() || len(overdue) == 0 {
 		return
 	}
 	waits, means := s.lateDownloads(overdue)
-	if s.elapsed(now) <= s.deadline {
+	if !s.isPastDeadline(now) {
 		s.relievePlainCulprits(now, waits)
 		return
 	}
 	for _, member := range s.blameOwners(now, slices.DeleteFunc(waits, func(w wait) bool { return s.isHeldByOnlyOwner(now, w) }), s.down) {
-		if member.download.lagging = !means; means && !member.relieved && s.hasTimeToMove(now) {
+		member.download.lagging = !means
+		if means && !member.relieved && s.hasTimeToMove(now) {
 			s.relieve(member)
 		}
 	}
@@ -102,7 +111,8 @@ func (s *stage) relievePlainCulprits(now time.Time, waits []wait) {
 		for _, f := range owner.flows {
 			served += min(1, f.Results-f.Means)
 		}
-		if owners += min(1, served); served > 0 && 2*waiting[owner.index] > max(2, served) {
+		owners += min(1, served)
+		if served > 0 && 2*waiting[owner.index] > max(2, served) {
 			culprits = append(culprits, owner)
 		}
 	}
@@ -117,7 +127,7 @@ func (s *stage) relievePlainCulprits(now time.Time, waits []wait) {
 func (s *stage) isHeldByOnlyOwner(now time.Time, w wait) bool {
 	up, down := s.up(w.owner), s.down(w.member)
 	isOwnersFault := (up.Full || up.Likely < down.Likely/2) && !down.Full
-	return isOwnersFault && w.owner != w.member && s.isLastOwner(w.owner) && now.Before(s.round.LastCall())
+	return isOwnersFault && w.owner != w.member && s.isLastOwner(w.owner) && !s.couldBorrow && now.Before(s.round.LastCall())
 }
 
 func (s *seat) holds() bool { return len(s.progress.GetDigest()) > 0 }

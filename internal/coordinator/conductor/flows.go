@@ -65,7 +65,8 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		}
 	}
 	p.Flows = sound
-	if s.round.Report(seat.index, evidenceIn(p)); !seat.takesPart() {
+	s.round.Report(seat.index, evidenceIn(p))
+	if !seat.takesPart() {
 		return
 	}
 	for _, f := range seat.flows {

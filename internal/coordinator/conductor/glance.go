@@ -102,13 +102,13 @@ func (s *stage) glanceAtPrecision(now time.Time, glance *pb.Glance_Stage) {
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.isDecided(), Slices: s.schedule.GetSlices()}
-	if s.isProduction() || s.count(func(seat *seat) bool { return seat.last.GetHasTrainer() }) > 0 {
+	if s.isProduction() || s.has(func(seat *seat) bool { return seat.last.GetHasTrainer() }) {
 		glance.Awaits = s.awaits
 	}
 	glance.Awaits = cmp.Or(s.whyNoSettings(now), glance.Awaits, s.whyStranded(now), s.whyPausing(now))
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
-		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()
+		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.phase == recovering && s.legacy.reachedAt.IsZero()
 	}
 	links, portOf := s.links(), map[int]uint32{}
 	for _, seat := range s.peers {
@@ -120,7 +120,8 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 		g := s.glanceAtPeer(now, seat.volunteer)
 		g.Idled = seat.rests()
 		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[shared], seat.contributes(), seat.drop
-		if g.Guest = seat.guest; s.started() && seat.Known() {
+		g.Guest = seat.guest
+		if s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))
 		}
 		if s.started() && seat.drop != nil {
@@ -131,6 +132,12 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	if s.round.ResultBits() != 0 {
 		s.glanceAtPrecision(now, glance)
 	}
+	s.glanceAtFlows(glance)
+	return glance
+}
+
+// glanceAtFlows adds what each link, port and thin path carries.
+func (s *stage) glanceAtFlows(glance *pb.Glance_Stage) {
 	for _, f := range s.pacer.Flows {
 		from, to, size := glance.Seats[f.From], glance.Seats[f.To], s.bytesOf(f)
 		bytes, left := uint64(size.All), uint64(size.Left(f.Rate))
@@ -149,5 +156,4 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 			carry(glance.Ports[to.Port-1].Down)
 		}
 	}
-	return glance
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // Package guard decides which gradient is left out, which owner is checked, and who is suspended. This file shows it the step,
@@ -22,21 +23,24 @@ func (s *stage) isGuardOff() bool { return s.plan.GetControls().GetUnguarded() }
 
 // needsLoss is false in a pipeline, where only the last stage has a loss, and in a trial that has no majority to judge by.
 func (s *stage) needsLoss() bool {
-	return !s.isGuardOff() && !s.isPipelined() && (len(s.seats) >= 3 || controls.IsProduction(s.settings, s.plan.GetControls()))
+	return !s.isGuardOff() && !s.isPipelined() && (len(s.seats) >= 3 || s.isProduction())
 }
 
 // isGuarded is true if at least half of the hand-ins are gradients.
 func (s *stage) isGuarded() bool {
-	gradients := s.count(func(seat *seat) bool { return seat.handIn().GetTrains() })
-	return !s.isGuardOff() && gradients > 0 && 2*gradients >= s.count(func(seat *seat) bool { return seat.handIn() != nil })
+	var gradients voice.Poll
+	for _, seat := range those(s.seats, func(seat *seat) bool { return seat.handIn() != nil }) {
+		gradients.Add(seat.person, seat.handIn().Trains)
+	}
+	return !s.isGuardOff() && gradients.Half() && s.has(func(seat *seat) bool { return seat.handIn().GetTrains() })
 }
 
 func (s *stage) guarded() []guard.Peer {
 	peers := make([]guard.Peer, len(s.peers))
 	for i, seat := range s.peers {
 		peers[i] = guard.Peer{
-			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Loss: seat.loss,
-			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), IsPipelined: s.settings.Pipeline.GetMicrobatches() > 0,
+			ID: seat.id, Person: seat.person, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Loss: seat.loss,
+			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), IsPipelined: s.isPipelined(),
 		}
 		if !seat.guest {
 			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.sightings())
@@ -48,8 +52,8 @@ func (s *stage) guarded() []guard.Peer {
 	for _, backward := range []bool{false, true} {
 		for _, witness := range s.witnesses(backward) {
 			for _, sighting := range guard.SightingsBy(witness.sightings(), backward) {
-				if seat := s.seatOf[sighting.Id]; seat != nil && !seat.guest {
-					peers[seat.index].Sightings = append(peers[seat.index].Sightings, guard.Sighting{Sighting: sighting, Witness: witness.id})
+				if seat := s.ownSeat(sighting.Id); seat != nil {
+					peers[seat.index].Sightings = append(peers[seat.index].Sightings, guard.Sighting{Sighting: sighting, Witness: witness.id, Person: witness.person})
 				}
 			}
 		}
@@ -61,7 +65,7 @@ func (s *stage) guarded() []guard.Peer {
 func (s *stage) adoptRecords() {
 	for _, other := range s.stages {
 		for _, record := range other.last.GetGuard().GetRecords() {
-			if seat := s.seatOf[record.Id]; seat != nil && !seat.guest {
+			if s.ownSeat(record.Id) != nil {
 				s.guard.Adopt(record)
 			}
 		}
@@ -71,19 +75,20 @@ func (s *stage) adoptRecords() {
 // membersElsewhere have had their records adopted.
 func (s *stage) membersElsewhere() map[uint64]bool {
 	ids := map[uint64]bool{}
-	for _, other := range s.stages {
+	for _, other := range s.others() {
 		for _, member := range other.last.GetMembers() {
-			if other != s {
-				ids[member.Id] = true
-			}
+			ids[member.Id] = true
 		}
 	}
 	return ids
 }
 
 func (s *stage) guardsElsewhere() []*pb.Guard {
-	others := those(s.stages, func(other *stage) bool { return other != s })
-	return each(others, func(other *stage) *pb.Guard { return guard.Of(other.last) })
+	return each(s.others(), func(other *stage) *pb.Guard { return guard.Of(other.last) })
+}
+
+func (s *stage) others() []*stage {
+	return those(s.stages, func(other *stage) bool { return other != s })
 }
 
 // misweighed blames nobody straight after an abort. A stage whose script weighs wrongly would lose all its peers, and then their successors.
@@ -144,8 +149,8 @@ func (s *stage) leaveOut(now time.Time, rejections []admission.Rejection) bool {
 	return s.round.IsRetrying()
 }
 
-// passesGuard reports whether a result may be committed. If not, it has seen to a retry or an abort.
-func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
+// heedGuard reports whether a result may be committed. If not, it has seen to a retry or an abort.
+func (s *stage) heedGuard(now time.Time, result commit.Decision) bool {
 	if !s.isGuarded() {
 		return true
 	}
@@ -168,7 +173,8 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 		s.relieve(s.peers[*verdict.Accused])
 		s.round.Dispute(slices.IndexFunc(s.peers, (*seat).holds))
 	}
-	return !s.leaveOut(now, verdict.Wild) && !s.isDecided()
+	isRetrying := s.leaveOut(now, verdict.Wild)
+	return !isRetrying && !s.isDecided()
 }
 
 // noteGuard completes a verdict.

@@ -18,27 +18,33 @@ const mostCandidates = 12
 
 // invite adds the guests that would gain a stage enough. It reads all stages, so none may be at work meanwhile.
 func (c *Conductor) invite(now time.Time, stages []*stage) {
+	if len(c.stages) == 1 {
+		return
+	}
 	var pool []*volunteer
 	for _, s := range stages {
-		if len(c.stages) == 1 || !s.couldUseGuests() || now.Sub(s.invitedAt) < reviseEvery {
+		isStranger := func(v *volunteer) bool { return s.seatOf[v.id] == nil }
+		s.couldBorrow = s.round.IsTimed() && s.isPastDeadline(now) && s.count(s.mayOwn) == 1 && slices.ContainsFunc(c.pool(now), isStranger)
+		if !s.couldUseGuests() || now.Sub(s.invitedAt) < reviseEvery {
 			continue
 		}
-		if s.invitedAt = now; s.isCostly() && s.count(s.mayOwn) > mostOwners {
+		s.invitedAt = now
+		if s.isCostly() && s.count(s.mayOwn) > mostOwners {
 			continue // a dozen more would not show
 		}
 		if pool == nil {
 			pool = c.pool(now)
 		}
 		alone, enlisted := s.situation(now).Unheard().Best(), len(s.peers)
-		for _, v := range pool {
-			if s.seatOf[v.id] == nil && len(s.peers) < enlisted+mostCandidates {
-				s.addGuest(now, v)
-			}
+		strangers := those(pool, isStranger)
+		for _, v := range strangers[:min(len(strangers), mostCandidates)] {
+			s.addGuest(now, v)
 		}
 		helped, candidates := s.situation(now).Unheard().Best(), slices.Clone(s.peers[enlisted:])
 		s.peers = s.peers[:enlisted]
 		for _, guest := range candidates {
-			if delete(s.seatOf, guest.id); helped.Beats(alone) && helped.Uses(guest.index) {
+			delete(s.seatOf, guest.id)
+			if helped.Beats(alone) && helped.Uses(guest.index) {
 				s.enlist(now, guest.volunteer)
 			}
 		}
@@ -58,9 +64,8 @@ func (c *Conductor) pool(now time.Time) (pool []*volunteer) {
 			pool = append(pool, v)
 		}
 	}
-	strength := func(v *volunteer) float64 { return min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely) }
 	slices.SortFunc(pool, func(a, b *volunteer) int {
-		return cmp.Or(cmp.Compare(strength(b), strength(a)), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(c.linkOf(b), c.linkOf(a)), cmp.Compare(a.id, b.id))
 	})
 	return pool
 }
@@ -73,7 +78,7 @@ func (s *stage) addGuest(now time.Time, v *volunteer) *seat {
 
 func (s *stage) enlist(now time.Time, v *volunteer) {
 	guest := s.addGuest(now, v)
-	guest.Peer = s.round.Peer(s.round.Enlist(v.id))
+	guest.Peer = s.round.Peer(s.round.Enlist(v.id, v.person))
 	v.visits = append(v.visits, guest)
 	s.changed, s.entangled, s.revisedAt = true, true, time.Time{}
 	s.reroute(now)
@@ -81,6 +86,14 @@ func (s *stage) enlist(now time.Time, v *volunteer) {
 }
 
 func (s *stage) guests() []*seat { return s.peers[len(s.seats):] }
+
+// ownSeat is nil for a guest too.
+func (s *stage) ownSeat(id uint64) *seat {
+	if seat := s.seatOf[id]; seat != nil && !seat.guest {
+		return seat
+	}
+	return nil
+}
 
 // callGuests finds which of them are gone. That costs the round their slices, and one that comes back may be given others.
 func (s *stage) callGuests(now time.Time) {

@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // Bits are chosen for independent vectors of normal values. Before a commit, this file holds that reckoning against the
@@ -44,25 +45,24 @@ func (s *stage) excess() precision.Excess {
 
 // measureHardness hears those who hold the result. Each speaks for its own part alone, so a false word costs bits mainly to its speaker.
 func (s *stage) measureHardness(ofMeans float64) {
-	var allSquares, allErrors []float64
+	var allSquares, allErrors voice.Words
 	var weight, ofParts float64
 	errors := make([]float64, len(s.seats)) // as they go into the weighted sum
 	for i, seat := range s.seats {
 		norms := seat.progress.GetNorms()
 		holds, _ := seat.Confirms()
 		if holds && norms.GetResultSquares() > 0 {
-			allSquares, allErrors = append(allSquares, norms.ResultSquares), append(allErrors, norms.ResultError)
+			allSquares.Add(seat.person, norms.ResultSquares)
+			allErrors.Add(seat.person, norms.ResultError)
 		}
 		if !s.sends(i) {
 			continue
 		}
 		own := seat.Weight()
-		if seat.partError != nil && *seat.partError > 0 {
-			errors[i] = own * own * *seat.partError
-		}
+		errors[i] = own * own * seat.toldError()
 		weight, ofParts = weight+own, ofParts+errors[i]
 	}
-	squares, ofResult := upperMedian(allSquares), upperMedian(allErrors)
+	squares, ofResult := allSquares.Upper(), allErrors.Upper()
 	// Errors add to the squares. Where they are most of them, the rest is mere chance, and all that counts is that they are over the bound.
 	without := func(errors float64) float64 { return max(squares-errors, squares/4) }
 
@@ -94,12 +94,4 @@ func (s *stage) meansError() (bound float64, isKnown bool) {
 		}
 	}
 	return bound, untold.CountWithout() == 0
-}
-
-// upperMedian is 0 for no values.
-func upperMedian(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(values))[len(values)/2]
 }

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,7 +31,7 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 		case hold.Covers(weight) && now.Sub(s.openedAt) < lasts: // so the step does not show that to be too short
 		case seat.Known() || (seat.handIn() != nil && !s.started()): // an input that its own peer refused ends only a deserted step
 			offers[seat.id] = weight
-		case seat.absent && seat.absence(now) == nil:
+		case seat.absent && seat.isThere(now):
 			missing++
 		}
 	}
@@ -43,7 +42,7 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 func (s *stage) liftHolds(now time.Time) {
 	mayBegin := func(seat *seat) bool {
 		isExpected := seat.isMember() || (seat.lateIn > 0 && s.step <= seat.lateIn+stepsAwaited)
-		return isExpected && seat.contributes() && !seat.hold.GetAnyWeight() && seat.absence(now) == nil
+		return isExpected && seat.contributes() && !seat.hold.GetAnyWeight() && seat.isThere(now)
 	}
 	for _, held := range s.seats {
 		if held.hold == nil || held.liftedIn == s.step {
@@ -52,7 +51,7 @@ func (s *stage) liftHolds(now time.Time) {
 		// Without notice in the last step, its peer may have taken a hand-in ahead.
 		before := s.lastSeatOf[held.id]
 		binds := before != nil && before.hold != nil && !s.started() && now.Sub(s.openedAt) < held.heldFor
-		if !binds || !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat != held && mayBegin(seat) }) {
+		if !binds || !s.has(func(seat *seat) bool { return seat != held && mayBegin(seat) }) {
 			held.liftedIn, s.changed = s.step, true
 		}
 	}

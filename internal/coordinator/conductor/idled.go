@@ -40,7 +40,8 @@ func (o *sittingOut) noteHandIn() {
 // may compute for any time, so there the foremost must also have gone far ahead.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
-	if c.watchedAt = now; c.isPipelined() && !c.holdsTrainersUp(now) {
+	c.watchedAt = now
+	if c.isPipelined() && !c.holdsTrainersUp(now) {
 		return
 	}
 	for _, s := range c.stages {
@@ -53,7 +54,8 @@ func (c *Conductor) watchTrainers(now time.Time) {
 			if !seat.isHome() {
 				continue
 			}
-			if out.lasted += elapsed; seat.rests() || seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
+			out.lasted += elapsed
+			if seat.rests() || seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
 				out.lasted, out.since, out.step = 0, foremost, s.step
 			}
 			out.longest = max(out.longest, out.lasted)
@@ -75,7 +77,7 @@ func (c *Conductor) watchSilence(now time.Time, elapsed time.Duration) {
 		if !s.isSilent(now) {
 			s.silentFor = 0
 		} else if hearsOne {
-			if s.silentFor == 0 && !c.isPipelined() && slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetLeaving() }) {
+			if s.silentFor == 0 && !c.isPipelined() && s.has(func(seat *seat) bool { return seat.last.GetLeaving() }) {
 				c.surveyor.NoteWorkers() // it waits for an heir
 			}
 			s.silentFor += elapsed
@@ -95,7 +97,7 @@ func (s *seat) hasDeserted(now time.Time) bool {
 // mayHaveTheOnlyWeights reports whether the stage has not gone on without a trainer that names no state. Nobody else
 // could be given that one's weights, and it could not follow if the stage went far ahead.
 func (s *seat) mayHaveTheOnlyWeights() bool {
-	return (s.last.GetHasTrainer() || s.handedInFor > 0) && s.last.GetStanding() == nil && s.stage.step <= s.sitsOut.step+1
+	return (s.last.GetHasTrainer() || s.handedInFor > 0) && !s.hasStanding() && s.stage.step <= s.sitsOut.step+1
 }
 
 func (s *seat) hasTrainerAtWork() bool {

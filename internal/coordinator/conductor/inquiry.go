@@ -35,11 +35,6 @@ func (s *stage) inquire() {
 	}
 }
 
-func idsOf(seats []*seat, is func(*seat) bool) (ids []uint64) {
-	for _, seat := range seats {
-		if is(seat) {
-			ids = append(ids, seat.id)
-		}
-	}
-	return ids
+func idsOf(seats []*seat, is func(*seat) bool) []uint64 {
+	return each(those(seats, is), func(seat *seat) uint64 { return seat.id })
 }

@@ -41,7 +41,24 @@ func (s *stage) lacksKeepers(now time.Time) bool {
 	mayKeep := func(seat *seat) bool {
 		return seat.isMember() && !seat.progress.GetDiskFailed() && (!seat.isLost(now) || s.isInTime(now, seat))
 	}
-	return s.started() && !slices.ContainsFunc(s.seats, mayKeep)
+	return !s.has(mayKeep)
+}
+
+// retryForRoom gives disks that have all failed to sync one more try, and reports whether the step waits for that.
+// It takes a new attempt, which has new files, as a second sync of one file can succeed without the bytes.
+func (s *stage) retryForRoom(now time.Time) bool {
+	const pause = time.Second
+	failed := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.holds() && seat.progress.GetDiskFailed() })
+	if failed < 0 || !s.lacksKeepers(now) || s.isPastDeadline(now) {
+		return false
+	}
+	if s.keeperlessAt.IsZero() {
+		s.keeperlessAt, s.keeperlessIn = now, s.round.Attempt()
+	}
+	if s.keeperlessIn == s.round.Attempt() && now.Sub(s.keeperlessAt) >= pause {
+		s.round.Dispute(failed)
+	}
+	return s.keeperlessIn == s.round.Attempt()
 }
 
 // A member for want of whose copy a step has aborted is on notice for so many more.
@@ -70,7 +87,7 @@ func (s *stage) blameLastKeeper(now time.Time) {
 	}
 	s.oneShortAt = cmp.Or(s.oneShortAt, now)
 	saysNothing := !last.IsQuiet(now) && now.Sub(latest(last.progressAt, last.backAt, s.retriedAt, s.reprievedAt)) > commit.SilentAfter
-	isOverdue := s.elapsed(now) > s.deadline && now.Sub(s.oneShortAt) > commit.RoundTrips
+	isOverdue := s.isPastDeadline(now) && now.Sub(s.oneShortAt) > commit.RoundTrips
 	if isOverdue && (saysNothing || s.step <= last.onNoticeUntil) {
 		last.download.givenUp = true
 	}
@@ -80,7 +97,7 @@ func (s *stage) blameLastKeeper(now time.Time) {
 // those that the commit waited for.
 func (s *stage) describeMissingDisks(now time.Time) string {
 	kept := s.count((*seat).hasKept)
-	if now.Before(s.round.HardEnd()) || kept == 0 || kept >= min(commit.Copies, s.count((*seat).isMember)) {
+	if now.Before(s.round.HardEnd()) || kept == 0 || kept >= min(commit.Copies, s.members()) {
 		return ""
 	}
 	return ". It was not kept by " + s.nameSome(func(seat *seat) bool { return seat.isMember() && !seat.hasKept() })

@@ -17,57 +17,51 @@ import (
 // Nothing tells a hung trainer from one that computes, so its stage keeps its steps for this long at least.
 const longestComputing = 5 * time.Minute
 
-// skip aborts the open step if the stage has to reach a coming plan, and reports whether it did.
-func (s *stage) skip(now time.Time) bool {
-	first := s.plans.Newest().FirstStepIn(s.index)
+// skip aborts the open step if the stage has to reach a coming plan.
+func (s *stage) skip(now time.Time) {
+	next := s.plans.Newest()
+	first := next.FirstStepIn(s.index)
 	s.skipsTo = min(s.skipsTo, first)
-	return s.plan != nil && s.step < first && (s.skipToPlan(now) || s.skipToSafety(now) || s.skipToHelp(now))
-}
-
-// skipToPlan aborts a step that nobody is left to begin, if a coming plan has somebody who waits to take the stage over.
-// In a pipeline the other stages wait too.
-func (s *stage) skipToPlan(now time.Time) bool {
-	next := s.plans.Newest()
-	if !s.isAbandoned(now) {
-		return false
+	if s.plan == nil || s.step >= first {
+		return
 	}
-	takesOver := func(id uint64) bool {
-		v := s.volunteers[id]
-		return v != nil && v.isPresent(now) && !v.sitsOut.offWork && !v.onlyAggregates()
+	mayHurry := !controls.Halts(next) && !s.started()
+	if mayHurry && s.skipsTo <= s.step && s.isExposed(now) { // that disk's death would cost more than the steps do
+		s.skipsTo = first
 	}
-	if s.isPipelined() || slices.ContainsFunc(plans.PeersIn(next, s.index), takesOver) {
+	switch {
+	case s.isAbandoned(now) && s.isAwaitedByHeirs(now):
 		s.abort(now, "the stage had no peers that could train")
+	case !mayHurry:
+	case s.step < s.skipsTo:
+		s.abort(now, fmt.Sprintf("the stage lags, and only one peer has its weights, so it skips to step %d, from which it has more", s.skipsTo))
+	case s.hasWaitedForHelp(now) && s.isHelpComing(now):
+		s.abort(now, fmt.Sprintf("the stage had too few machines, so it skips to step %d, from which it has more", first))
 	}
-	return s.isDecided()
 }
 
-// skipToSafety aborts the steps of a stage whose weights are on one disk, up to the plan that moves others there. That disk's
-// death would cost more than the steps do.
-func (s *stage) skipToSafety(now time.Time) bool {
-	next := s.plans.Newest()
-	if controls.Halts(next) || s.started() {
-		return false
-	}
-	if s.skipsTo <= s.step && s.isExposed(now) {
-		s.skipsTo = next.FirstStepIn(s.index)
-	}
-	if s.step < s.skipsTo {
-		s.abort(now, fmt.Sprintf("the stage lags, and only one peer has its weights, so it skips to step %d, from which it has more", s.skipsTo))
-	}
-	return s.isDecided()
+// isAwaitedByHeirs reports whether the newest plan has somebody who waits to take the stage over. In a pipeline the other stages wait.
+func (s *stage) isAwaitedByHeirs(now time.Time) bool {
+	takesOver := func(v *volunteer) bool { return v.isPresent(now) && !v.sitsOut.offWork && !v.onlyAggregates() }
+	return s.isPipelined() || slices.ContainsFunc(s.planned(), takesOver)
+}
+
+// planned lists the volunteers that the newest plan places in the stage, but for those that are forgotten.
+func (s *stage) planned() []*volunteer {
+	all := each(plans.PeersIn(s.plans.Newest(), s.index), func(id uint64) *volunteer { return s.volunteers[id] })
+	return those(all, func(v *volunteer) bool { return v != nil })
 }
 
 // isExposed reports whether one peer at most stays with the stage's state, and those who could join it would not soon.
 func (s *stage) isExposed(now time.Time) bool {
-	present := those(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
-	hasState := func(seat *seat) bool { return seat.last.GetStanding() != nil }
-	if s.isPipelined() || s.archives.AreCountedOn() || len(those(present, hasState)) != 1 || slices.ContainsFunc(present, (*seat).mayHaveTheOnlyWeights) {
+	present := those(s.seats, func(seat *seat) bool { return seat.isThere(now) })
+	if s.isPipelined() || s.archives.AreCountedOn() || len(those(present, (*seat).hasStanding)) != 1 || slices.ContainsFunc(present, (*seat).mayHaveTheOnlyWeights) {
 		return false
 	}
 	staying, coming := 0, 0
 	for _, id := range plans.PeersIn(s.plans.Newest(), s.index) {
-		switch seat, v := s.seatOf[id], s.volunteers[id]; {
-		case seat != nil && !seat.guest:
+		switch v := s.volunteers[id]; {
+		case s.ownSeat(id) != nil:
 			staying++
 		case v == nil || v.silence(now) != nil:
 		case s.plans.SeatsSoon(s.front(), id):
@@ -80,7 +74,7 @@ func (s *stage) isExposed(now time.Time) bool {
 }
 
 func (s *stage) isAbandoned(now time.Time) bool {
-	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return s.mayBegin(now, seat) })
+	return !s.has(func(seat *seat) bool { return s.mayBegin(now, seat) })
 }
 
 // mayBegin reports whether a seat may yet hand in for the open step. Where no other stage is held up, one that has said
@@ -89,7 +83,7 @@ func (s *stage) mayBegin(now time.Time, seat *seat) bool {
 	switch {
 	case s.isPipelined(), seat.last.GetLeaving():
 		return s.mayTrain(now, seat)
-	case seat.absence(now) == nil:
+	case seat.isThere(now):
 		mayCompute := seat.last.GetHasTrainer() && seat.sitsOut.lasted < longestComputing
 		return (mayCompute || !seat.sitsOut.idles) && !seat.onlyAggregates() && s.mayTrain(now, seat)
 	}
@@ -104,7 +98,7 @@ func (s *stage) mayBegin(now time.Time, seat *seat) bool {
 // callLaggards has the peers that a plan moves to an empty stage from far behind come between two rounds, while its last
 // holders may still be there to give them its state. Other movers finish their steps first.
 func (s *stage) callLaggards() {
-	if !s.entangled || s.step < s.plans.Newest().GetFirstStep() || slices.ContainsFunc(s.seats, (*seat).staysAtWork) {
+	if !s.entangled || s.step < s.plans.Newest().GetFirstStep() || s.has((*seat).staysAtWork) {
 		return
 	}
 	for _, mover := range s.seats {
@@ -115,14 +109,14 @@ func (s *stage) callLaggards() {
 		case !placement.IsFarBehind(old.step, s.step):
 		case old.dependsOn(mover.volunteer):
 			s.surveyor.NoteWorkers()
-		case !old.started() && slices.ContainsFunc(old.seats, (*seat).staysAtWork):
+		case !old.started() && old.has((*seat).staysAtWork):
 			mover.seat = mover
 		}
 	}
 }
 
 func (s *seat) staysAtWork() bool {
-	trains := s.isHome() && s.last.GetHasTrainer() && !s.sitsOut.offWork && s.absence(s.stage.tickedAt) == nil
+	trains := s.isHome() && s.last.GetHasTrainer() && !s.sitsOut.offWork && s.isThere(s.stage.tickedAt)
 	return trains && s.stage.plans.StageOf(s.id) == s.stage.index
 }
 

@@ -24,7 +24,8 @@ type groupsReceipt struct {
 }
 
 func (s *stage) excerptSchedule() {
-	if s.excerpts.ofSchedule = nil; !s.isLarge() {
+	s.excerpts.ofSchedule = nil
+	if !s.isLarge() {
 		return
 	}
 	if whole, err := allreduce.Read(s.schedule, s.chunkValues); err == nil {

@@ -17,7 +17,7 @@ func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
 		"sends one": func(s *script) { s.peers[0].sketch = sketchOf(1) },
 		"contradicts itself": func(s *script) {
 			s.peers[0].sketch = sketchOf(1)
-			s.ballot.Vote(1, "", sketchOf(2), false)
+			s.ballot.Vote(1, 0, "", sketchOf(2), false)
 		},
 		"has tied with itself": func(s *script) { s.last = ownTie },
 		"has tied with itself, and is revoked": func(s *script) {
@@ -59,8 +59,8 @@ func TestOneKeyIsNoCampOfSeveral(t *testing.T) {
 	s.last, s.step = &pb.Receipt{Step: 100}, 101
 	s.peers[0].sketch, s.peers[0].standing = sketchOf(2), &pb.Standing{Trainer: &pb.Position{Step: 100}}
 	s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1)
-	s.ballot.Vote(1, "", sketchOf(2.001), false)
-	s.ballot.Vote(1, "", sketchOf(2.002), false)
+	s.ballot.Vote(1, 0, "", sketchOf(2.001), false)
+	s.ballot.Vote(1, 0, "", sketchOf(2.002), false)
 	s.play(time.Second, waiting)
 	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || !wasRefused(s.outcome, 1) {
 		t.Errorf("the outcome is %v", s.outcome)

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -36,7 +35,8 @@ func (s *stage) review(now time.Time) {
 // noteAbsent records that a member was dropped for want of a hand-in.
 func (s *stage) noteAbsent(now time.Time, seat *seat) {
 	why := seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it did not hand in within the deadline of %v", s.deadline)
-	if seat.absent = true; seat.wasBehind && s.isNewToStage(seat) {
+	seat.absent = true
+	if seat.wasBehind && s.isNewToStage(seat) {
 		why = seat.dropped(pb.Drop_REASON_CATCHING_UP, "it is new to the stage, and could not fetch its state and hand in within the deadline of %v", s.deadline)
 	}
 	s.noteDrop(now, seat, why)
@@ -72,7 +72,7 @@ func (s *stage) terms(seat *seat) commit.Terms {
 	if seat.repairs {
 		allowance = max(allowance, s.elapsed(s.round.LastCall())-s.deadline)
 	}
-	return commit.Terms{Allowance: allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced || seat.download.givenUp, Attends: seat.attends()}
+	return commit.Terms{Allowance: allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging || seat.trickles(s.tickedAt), Unsynced: seat.isUnsynced(), Attends: seat.attends()}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.
@@ -125,14 +125,14 @@ func (s *stage) blameDisputes(now time.Time) {
 // blameDisks finds the keepers that are too slow to wait for, beside one that is not. A disk has until the deadline,
 // unless it has held a round up before.
 func (s *stage) blameDisks(now time.Time) {
-	kept := slices.ContainsFunc(s.seats, (*seat).keeps)
+	kept := s.has((*seat).keeps)
 	for _, seat := range s.seats {
 		switch {
 		case seat.progress.GetOnDisk():
 			seat.syncingAt, seat.unsynced, seat.slowToSync = time.Time{}, false, false
 		case seat.keeper && seat.holds():
 			seat.syncingAt = cmp.Or(seat.syncingAt, now)
-			overdue := seat.progressAt.Sub(seat.syncingAt) > max(commit.RoundTrips, s.deadline/8) && (seat.slowToSync || s.elapsed(now) > s.deadline)
+			overdue := seat.progressAt.Sub(seat.syncingAt) > max(commit.RoundTrips, s.deadline/8) && (seat.slowToSync || s.isPastDeadline(now))
 			seat.unsynced = kept && (overdue || seat.unsynced)
 			seat.slowToSync = seat.slowToSync || seat.unsynced
 		}

@@ -78,7 +78,8 @@ func (c *Conductor) recall(now time.Time, v *volunteer) {
 // remember returns what a peer is to keep for the next.
 func (c *commons) remember(v *volunteer) *pb.Estimate {
 	e := c.estimator.Remember(v.id)
-	if e.Measured = v.measured; v.site >= 0 {
+	e.Measured = v.measured
+	if v.site >= 0 {
 		e.Site = new(uint32(v.site))
 	}
 	return e

@@ -40,8 +40,8 @@ func (s *stage) isTooNoisy() bool {
 	return s.choice().Exceeds(s.noiseBound(), s.pulls(), s.excess(), s.sends)
 }
 
-// isWithinNoise reports whether a result may be committed. If not, it waits for measurements, or has seen to another.
-func (s *stage) isWithinNoise(now time.Time) bool {
+// enforceNoise reports whether a result may be committed. If not, it waits for measurements, or has seen to another.
+func (s *stage) enforceNoise(now time.Time) bool {
 	if !s.hasTarget() {
 		return true
 	}
@@ -54,7 +54,8 @@ func (s *stage) isWithinNoise(now time.Time) bool {
 		s.doWithout(now, untold)
 		return false
 	}
-	if s.measureHardness(ofMeans); !s.isTooNoisy() {
+	s.measureHardness(ofMeans)
+	if !s.isTooNoisy() {
 		return true
 	}
 	s.reviseWithinNoise(now)
@@ -80,7 +81,8 @@ func (s *stage) doWithout(now time.Time, untold []*seat) {
 
 func (s *stage) refine(now time.Time, next precision.Choice) {
 	was, seats := s.choice(), len(s.seats)
-	if s.recodedAt = now; was.Result == next.Result && slices.EqualFunc(was.Codings[:seats], next.Codings[:seats], slices.Equal) {
+	s.recodedAt = now
+	if was.Result == next.Result && slices.EqualFunc(was.Codings[:seats], next.Codings[:seats], slices.Equal) {
 		return
 	}
 	s.round.Refine(next.Result, next.Codings)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
-	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/pipeline/outcome"
@@ -37,7 +36,7 @@ func (c *Conductor) endHopeless(now time.Time) {
 // isUnmanned reports whether the open step has waited a deadline for any trainer of the stage. Only the next can have a new plan.
 func (s *stage) isUnmanned(now time.Time) bool {
 	p := s.oldest()
-	return p.isComputing() && !s.areAll && now.Sub(latest(p.crews[s.index].MannedAt(), p.stall.movedAt, s.bornAt)) > s.deadline
+	return p.work != nil && !s.areAll && now.Sub(latest(p.crews[s.index].MannedAt(), p.stall.movedAt, s.bornAt)) > s.deadline
 }
 
 // whyItCannotBegin is empty for a stage that merely lacks trainers. The step then waits, and a new plan can hold for it.
@@ -50,10 +49,7 @@ func (s *stage) whyItCannotBegin(now time.Time) string {
 	case s.isPiping() || s.holdsHandIns() || own.Has((*crew.Stint).IsReady):
 	case s.plans.Newest().FirstStepIn(s.index) > s.step && !controls.Halts(p.plan) && (isAwaited || isOverdue && s.awaitsTrainers()):
 		return "no trainer of the stage asked for its microbatches, and a new plan waited for its end: check their scripts"
-	case !own.Has((*crew.Stint).Waits):
-	case !own.Has((*crew.Stint).MayWork) && p.isAhead():
-		return fmt.Sprintf("no trainer of the stage had the state after step %d any more, on which it was to be computed", p.key.Base)
-	case isAwaited:
+	case isAwaited && own.Has((*crew.Stint).Waits):
 		return "no trainer of the stage asked for its microbatches, while others waited for its end: check that their scripts compute them"
 	}
 	return ""
@@ -61,9 +57,8 @@ func (s *stage) whyItCannotBegin(now time.Time) string {
 
 // awaitsTrainers reports whether the newest plan brings the stage a peer that has a trainer.
 func (s *stage) awaitsTrainers() bool {
-	return slices.ContainsFunc(plans.PeersIn(s.plans.Newest(), s.index), func(id uint64) bool {
-		v := s.volunteers[id]
-		return v != nil && v.last.GetHasTrainer() && s.oldest().crews[s.index].Stints[id] == nil
+	return slices.ContainsFunc(s.planned(), func(v *volunteer) bool {
+		return v.last.GetHasTrainer() && s.oldest().crews[s.index].Stints[v.id] == nil
 	})
 }
 
@@ -88,7 +83,8 @@ func (c *Conductor) conclude(now time.Time, r step.Record) []*pb.Receipt {
 	}
 	receipts := each(c.stages, func(s *stage) *pb.Receipt { return s.verdict })
 	for stage, receipt := range receipts {
-		if receipt.Repairs = c.repairsOf(c.oldest(), stage); r.Entry != 0 {
+		receipt.Repairs = c.repairsOf(c.oldest(), stage)
+		if r.Entry != 0 {
 			receipt.Key = message.FromKey(r.Key)
 		}
 		if r.Abort != nil {
@@ -135,7 +131,7 @@ func (c *Conductor) blame(abort step.Abort) step.Abort {
 
 func (s *stage) workers() []crew.Worker {
 	return each(those(s.seats, (*seat).isMember), func(seat *seat) crew.Worker {
-		return crew.Worker{ID: seat.id, Stage: s.index, Weight: seat.Weight(), Microbatches: float64(seat.cellsCounted()) / float64(s.visits())}
+		return crew.Worker{ID: seat.id, Person: seat.person, Stage: s.index, Weight: seat.Weight(), Microbatches: float64(seat.cellsCounted()) / float64(s.visits())}
 	})
 }
 

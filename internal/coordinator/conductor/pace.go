@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -27,7 +26,8 @@ func (s *stage) setPace(now time.Time) {
 		pace.Serial, pace.Begun, pace.Ready, pace.Crowded = s.schedule.Serial, s.started(), ready, s.crowded
 		pace.MirroredSeats, pace.MirrorAll = mirrored, s.mirroredAll
 		pace.Keeper, pace.Estimate = seat.keeper, s.remember(seat.volunteer)
-		if seat.pace = pace; !seat.guest && seat.contributes() {
+		seat.pace = pace
+		if !seat.guest && seat.contributes() {
 			pace.LeastUp, pace.PartsFirst = float32(round.LeastRate(outbound)), s.isOverloaded(now, seat)
 		}
 	}
@@ -80,7 +80,7 @@ func (s *seat) mayBeFetching() bool { return s.returning && s.isExpected() }
 func (s *stage) mayRetryAtDeadline(now time.Time) bool {
 	isAwaited := func(seat *seat) bool { return seat.State() == commit.Expected }
 	isFetching := func(seat *seat) bool { return isAwaited(seat) && (seat.pursuit.Behind || seat.mayBeFetching()) }
-	return s.elapsed(now) > s.deadline/2 && slices.ContainsFunc(s.seats, isAwaited) && !slices.ContainsFunc(s.seats, isFetching)
+	return s.elapsed(now) > s.deadline/2 && s.has(isAwaited) && !s.has(isFetching)
 }
 
 // isOverloaded reports whether a member with parts left could not send those and its results by the deadline.

@@ -147,12 +147,12 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 			work := v.last.GetWork()
 			peers[stage] = append(peers[stage], crew.Peer{
 				Worker: worker, Form: &v.form, Work: work, IsReachable: v.address() != "", Rank: c.ranks[id], Link: c.linkOf(v),
-				IsOff: v.restsUnder(p.plan) || v.onlyAggregates() || work.GetIdle() || work.GetLeaving(), Hindrance: c.stages[stage].whyUnfit(now, p, v),
-				IsSpare: c.spareIDs[id], IsSeated: seated[id] == worker, Probation: v.conduct.Left,
+				IsOff: v.restsUnder(p.plan) || v.onlyAggregates() || work.GetIdle() || work.GetLeaving(), Hindrance: c.stages[stage].whyUnfit(p, v),
+				IsSpare: c.spareIDs[id], IsSeated: seated[id] == worker, Probation: v.conduct.Left, Finding: c.stages[stage].findingOn(id, own.Stints[id].Unproven()),
 				IsAwaited: p != oldest && oldest.crews[stage].Stints[id].MayWork(),
 			})
 		}
-		peers[stage] = c.withoutTheDying(now, own, peers[stage])
+		peers[stage] = c.stages[stage].withoutTheDying(now, own, peers[stage])
 	}
 	deadline := controls.Deadline(c.settings, p.plan)
 	grace := min(max(leastGrace, seconds(p.roster.TakesS(c.shapeOf(p).Microbatches)/4)), max(leastGrace, deadline/2))
@@ -160,28 +160,44 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 		Pipeline: controls.PipelineAt(c.settings, p.plan, p.key.Step), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (oldest.work != nil && oldest.work.IsComplete()),
 		Grace: grace, LongestGrace: max(grace, deadline/2), Mixes: slices.ContainsFunc(c.stages, func(s *stage) bool { return guard.Quarrels(guard.Of(s.last)) != nil }),
 	})
-	if p.askedAt = cmp.Or(p.askedAt, now); !c.isAskedFor(now, p) {
+	for stage, candidates := range p.roster.Stages {
+		for i, candidate := range candidates {
+			candidates[i].UploadS = c.stages[stage].leastBytes(outbound) / max(1, c.estimator.Up(candidate.Peer).Likely)
+		}
+	}
+	p.askedAt = cmp.Or(p.askedAt, now)
+	if !c.isAskedFor(now, p) {
 		p.askedAt = time.Time{}
 	}
 }
 
-// withoutTheDying gives up a worker before its silence is sure, if others are ready and the run's silences have nearly all been deaths.
-// A wrong guess costs a repair, and a right one saves the rest of the wait. Several at once are rather behind one bad link.
-func (c *commons) withoutTheDying(now time.Time, own *crew.Crew, peers []crew.Peer) []crew.Peer {
+// withoutTheDying gives up a worker before its silence is sure, if others are ready, and its round has left it behind or the run's silences
+// have nearly all been deaths. A wrong guess costs a repair, and a right one saves the rest of the wait. Several at once are rather behind one bad link.
+func (s *stage) withoutTheDying(now time.Time, own *crew.Crew, peers []crew.Peer) []crew.Peer {
 	const leastFatality = 0.85
-	heard := those(peers, func(p crew.Peer) bool { return c.volunteers[p.Peer].Unheard(now) <= presumeAfter })
-	isReady := func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() }
-	mayGiveUp := len(heard) == len(peers)-1 && slices.ContainsFunc(heard, isReady)
-	return those(peers, func(p crew.Peer) bool {
-		v := c.volunteers[p.Peer]
-		return !mayGiveUp || v.Unheard(now) <= presumeAfter || c.allChurn.Fatality(now, &v.life) < leastFatality
-	})
+	isLeftBehind := func(v *volunteer) bool { return s.seatOf[v.id] != nil && s.isLeftBehind(now, s.seatOf[v.id]) }
+	isDoubtful := func(p crew.Peer) bool {
+		return s.volunteers[p.Peer].Unheard(now) > presumeAfter || isLeftBehind(s.volunteers[p.Peer])
+	}
+	doubtful, heard := those(peers, isDoubtful), slices.DeleteFunc(slices.Clone(peers), isDoubtful)
+	if len(doubtful) != 1 || !slices.ContainsFunc(heard, func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() }) {
+		return peers
+	}
+	if v := s.volunteers[doubtful[0].Peer]; isLeftBehind(v) || s.allChurn.Fatality(now, &v.life) >= leastFatality {
+		return heard
+	}
+	return peers
 }
 
 // isFenced reports whether the peer has had seats in the stage's step, and has none left.
 func (s *seat) isFenced() bool {
-	own := those(s.stage.oldest().seats, func(view step.SeatView) bool { return view.Peer == s.id })
+	own := s.inTable()
 	return own != nil && own[len(own)-1].Fault != 0
+}
+
+// inTable lists the peer's seats in the table of the stage's step, as of the last tick.
+func (s *seat) inTable() []step.SeatView {
+	return those(s.stage.oldest().seats, func(view step.SeatView) bool { return view.Peer == s.id })
 }
 
 func (c *commons) linkOf(v *volunteer) float64 {
@@ -196,13 +212,13 @@ func (c *commons) isAskedFor(now time.Time, p *passage) bool {
 }
 
 // whyUnfit is empty unless a volunteer's gradient could not be made, or would not count.
-func (s *stage) whyUnfit(now time.Time, p *passage, v *volunteer) string {
+func (s *stage) whyUnfit(p *passage, v *volunteer) string {
 	switch seat := s.seatOf[v.id]; {
 	case !s.hasMemory(v):
 		return "it lacks the memory"
 	case v.quarantined:
 		return "its link cannot send a gradient within the deadline"
-	case p == s.oldest() && !s.mayContribute(now, seat):
+	case p == s.oldest() && !s.mayContribute(seat):
 		return "its stage's round has had to do without it"
 	}
 	return ""
@@ -223,10 +239,8 @@ func (s *seat) sightings() []*pb.Sighting {
 
 // cellsOwed is its share of that step, as of the last tick.
 func (s *seat) cellsOwed() (cells int) {
-	for _, view := range s.stage.oldest().seats {
-		if view.Peer == s.id {
-			cells += view.Owed
-		}
+	for _, view := range s.inTable() {
+		cells += view.Owed
 	}
 	return cells
 }
@@ -273,7 +287,6 @@ func (s *stage) tellCrews(m *pb.Membership, tell func(*crew.Crew, *pb.Passage)) 
 }
 
 // isDoneWithout reports whether a step that is computed ahead is open, and a seat has no part in it.
-// To catch up would not give it the state that the microbatches need.
 func (s *stage) isDoneWithout(late *seat) bool {
 	p := s.oldest()
 	return p.work != nil && p.isAhead() && !late.stint().HasWorked

@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement"
 	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/step/message"
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // Package step decides all about a pipeline's steps. This file gives it the reports and the ledger's entries, and is its world.
@@ -92,7 +93,8 @@ func (c *Conductor) propose(now time.Time) {
 	c.reconsider(now)
 	c.endHopeless(now)
 	c.queue.Tick(now, world{c})
-	if c.writing = c.queue.Proposal(); c.writing != nil {
+	c.writing = c.queue.Proposal()
+	if c.writing != nil {
 		c.shared.out.Entry = &Write{Entry: message.FromEntry(*c.writing), Receipts: c.conclude(now, c.writing.Records[0]), Needed: c.queue.Needed()}
 	}
 }
@@ -107,7 +109,8 @@ func (c *Conductor) Entered(now time.Time, write *Write) {
 	entry := *c.writing
 	c.logRepairs(entry)
 	ended := c.queue.Stored(entry)
-	if c.writing = nil; len(ended) > 0 {
+	c.writing = nil
+	if len(ended) > 0 {
 		c.judgeWorkers(ended[0])
 	}
 	if write.Receipts != nil {
@@ -128,10 +131,19 @@ func (w world) Plan(number, _ uint64) (step.Key, step.Shape, bool) {
 	}
 	p := w.passages[i]
 	holdsUp := func(s *stage) bool {
-		return s.pausesFor(w.tickedAt) != nil || s.holdsMicrobatches()
+		return s.pausesFor(w.tickedAt) != nil || s.holdsMicrobatches() || s.backsOff(w.tickedAt)
 	}
 	isOfOneEdition := proto.Equal(p.plan.Controls.GetEdition(), w.stages[0].edition())
-	return p.key, w.shapeOf(p), isOfOneEdition && !p.lacksTrainers() && !controls.Halts(p.plan) && !w.plans.MayChange(0, number) && !slices.ContainsFunc(w.stages, holdsUp)
+	isOfOneLevel := controls.Level(p.plan.Controls) == controls.Level(w.stages[0].plan.Controls) // peers have only that of their schedule
+	return p.key, w.shapeOf(p), isOfOneEdition && isOfOneLevel && !p.lacksTrainers() && !controls.Halts(p.plan) && !w.plans.MayChange(0, number) && !slices.ContainsFunc(w.stages, holdsUp)
+}
+
+// backsOff spaces out the steps that abort for want of a worker. One whose only worker refuses every pass would else skip the data
+// as fast as the ledger can write, and no plan could hold for a step that is yet to open.
+func (s *stage) backsOff(now time.Time) bool {
+	const first, mostDoublings = 250 * time.Millisecond, 8
+	wait := min(first<<min(s.last.Aborts(), mostDoublings), s.deadline/2)
+	return s.last.GetCause() == string(step.NoWorker) && s.last.Aborts() > 1 && now.Sub(s.openedAt) < wait
 }
 
 func (w world) Roster(key step.Key) [][]step.Candidate {
@@ -192,11 +204,11 @@ func (s *stage) resultNorm() float64 {
 
 // measuredNorm is the median of what the result's holders have measured.
 func (s *stage) measuredNorm() float64 {
-	var squares []float64
+	var squares voice.Words
 	for _, seat := range s.seats {
 		if holds, _ := seat.Confirms(); holds && seat.progress.GetNorms().GetResultSquares() < math.Inf(1) {
-			squares = append(squares, max(0, seat.progress.GetNorms().GetResultSquares()))
+			squares.Add(seat.person, max(0, seat.progress.GetNorms().GetResultSquares()))
 		}
 	}
-	return math.Sqrt(upperMedian(squares))
+	return math.Sqrt(squares.Upper())
 }

@@ -58,11 +58,12 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 }
 
 // withoutMoves keeps peers where they make the last step before a halt, as only a stage's present members compute its checkpoint.
-// That takes back a move which was planned for the halt's own step. A stage that has nobody still gets one peer.
+// That takes back a move which was planned for the halt's own step. A stage that could not compute it still gets peers.
 func (c *Conductor) withoutMoves(placed placement.Plan) placement.Plan {
 	newest := c.plans.Newest()
 	halt := max(newest.GetFirstStep(), slices.Max(each(c.stages, (*stage).firstUnbegun)))
-	return placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1))).RefilledAsIn(placed)
+	unmoved := placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1)))
+	return unmoved.RefilledAsIn(placed, c.registrar.SufficeAtHalt)
 }
 
 func (s *stage) front() plans.Front {

@@ -76,8 +76,8 @@ func (s *stage) describeVotes() string {
 }
 
 func (c *commons) firstRefused() *volunteer {
-	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
-		if v := c.volunteers[id]; v.last.GetRefusal() != "" {
+	for _, v := range inOrder(c.everybody()) {
+		if v.last.GetRefusal() != "" {
 			return v
 		}
 	}

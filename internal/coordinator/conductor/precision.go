@@ -35,7 +35,7 @@ func (s *stage) recode(now time.Time, due bool) {
 		choice, s.leastTarget = s.precisions(now).Plan()
 		for i, seat := range s.seats {
 			// A joiner hands in late, as it must fetch the last result first. It has no time to find out that a guess was high.
-			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited && len(s.peers) > 1 {
+			if seat.returning && seat.hasStanding() && !s.up(seat).Limited && len(s.peers) > 1 {
 				choice.Codings[i] = allreduce.Uniform(allreduce.LeastPartBits)
 			}
 		}
@@ -46,7 +46,8 @@ func (s *stage) recode(now time.Time, due bool) {
 		was := s.choice()
 		s.recodeResult(s.withoutDips(now).ReviseResult(s.uploads(now)))
 		s.recodeMembers(now, s.withoutDips(now).ReviseMembers(s.uploads(now)))
-		if s.recodedAt = now; s.isStale() && !stale {
+		s.recodedAt = now
+		if s.isStale() && !stale {
 			s.flushStale(was)
 		}
 	}
@@ -75,7 +76,8 @@ func (s *stage) noteResultBits(was quantize.Bits) {
 	for _, seat := range s.seats {
 		seat.drafted = 0
 	}
-	if s.changed = true; s.started() {
+	s.changed = true
+	if s.started() {
 		s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was.Nominal(), "to_bits", s.round.ResultBits().Nominal())
 	}
 }
@@ -89,7 +91,8 @@ func (s *stage) recodeMembers(now time.Time, codings []allreduce.Coding) {
 }
 
 func (s *stage) noteCoding(now time.Time, seat *seat, was allreduce.Coding) {
-	if s.changed, seat.partError = true, nil; s.started() {
+	s.changed, seat.partError = true, nil
+	if s.started() {
 		s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", seat.Coding())
 	}
 }
@@ -110,20 +113,22 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{
-		Situation: s.situation(now), Vector: s.layout, Target: controls.TargetS(s.settings, s.plan), Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
-		Excess: s.excess(),
+		Situation: s.besideParcels(s.situation(now)), Vector: s.layout, Target: controls.TargetS(s.settings, s.plan), Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
+		Excess: s.excess(), Overlaps: s.overlaps(),
 	}
-	if p.Period = s.period().Seconds(); s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {
+	p.Period = s.period().Seconds()
+	if s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {
 		p.Overrun = max(0, float64(s.last.ElapsedMs)-float64(s.last.ForecastMs)) / 1000
 	}
 	for _, link := range s.links().All {
-		if p.Proven = append(p.Proven, link.Likely); !link.Limited {
+		p.Proven = append(p.Proven, link.Likely)
+		if !link.Limited {
 			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
 		}
 	}
-	p.Solitary = s.count(func(seat *seat) bool { return seat.absence(now) == nil }) == 1
+	p.Solitary = s.count(func(seat *seat) bool { return seat.isThere(now) }) == 1
 	for i, seat := range s.seats {
-		if seat.pursuit.Behind && seat.absence(now) == nil {
+		if seat.pursuit.Behind && seat.isThere(now) {
 			p.Followers = append(p.Followers, i)
 		}
 		p.Archived = p.Archived || seat.last.GetStanding().GetKnowsArchive()
@@ -166,7 +171,8 @@ func (s *stage) period() time.Duration {
 func (s *stage) pulls() []float64 {
 	pulls, sum, known := make([]float64, len(s.peers)), 0.0, 0.0
 	for i, seat := range s.seats {
-		if pulls[i] = math.Sqrt(float64(max(1, seat.cellsOwed()))); seat.lastPull() > 0 {
+		pulls[i] = math.Sqrt(float64(max(1, seat.cellsOwed())))
+		if seat.lastPull() > 0 {
 			sum, known = sum+seat.lastPull(), known+pulls[i]
 		}
 	}
@@ -178,7 +184,7 @@ func (s *stage) pulls() []float64 {
 
 // lastPull goes by this step's hand-in, if the noise is bounded. A vector of zeros has next to none.
 func (s *seat) lastPull() float64 {
-	if s.Known() && s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
+	if s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
 		return s.Weight() * float64(max(s.norm, math.SmallestNonzeroFloat32))
 	}
 	if s.stage.isPipelined() && s.stage.boundsNoise() {
@@ -203,7 +209,8 @@ func (s *stage) uploads(now time.Time) precision.Progress {
 				upload.Flows = append(upload.Flows, precision.Flow{Chunks: float64(f.Parts), Turn: 1 - min(1, float64(f.PartsLeft())/float64(f.Parts))})
 			}
 		}
-		switch p.Uploads = append(p.Uploads, upload); {
+		p.Uploads = append(p.Uploads, upload)
+		switch {
 		case seat.returning: // it is late for having to fetch the last result, and makes up for that in bits
 		case seat.State() == commit.Expected:
 			lastHandIn = now

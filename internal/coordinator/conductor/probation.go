@@ -7,7 +7,8 @@ import (
 
 // serveProbation keeps the verdict's sentence, though the key may since have taken back the words that earned it.
 func (s *seat) serveProbation(receipt *pb.Receipt) {
-	if s.conduct = s.conduct.After(s.showing(receipt)); s.atVerdict.Sentence > s.conduct.Sentence {
+	s.conduct = s.conduct.After(s.showing(receipt))
+	if s.atVerdict.Sentence > s.conduct.Sentence {
 		s.conduct = s.atVerdict
 	}
 	s.atVerdict = probation.Conduct{}
@@ -47,7 +48,8 @@ func (s *stage) noteConducts(receipt *pb.Receipt) {
 
 // forget keeps nothing of a volunteer that has long been silent but its conduct, if that was bad.
 func (c *Conductor) forget(v *volunteer) {
-	if delete(c.conducts, v.id); v.conduct.Sentence > 0 && !v.revoked {
+	delete(c.conducts, v.id)
+	if v.conduct.Sentence > 0 && !v.revoked {
 		c.conducts[v.id] = v.conduct
 	}
 	delete(c.volunteers, v.id)

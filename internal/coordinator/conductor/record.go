@@ -69,7 +69,8 @@ func (c *Conductor) Recorded(now time.Time, record *pb.RoundRecord) {
 		s := c.stages[m.Schedule.Stage]
 		s.tellCrews(m, (*crew.Crew).NoteStored)
 		if m.Closed && s.isOwn(m.Schedule) && !s.round.IsClosed() {
-			if s.round.Recorded(m.Schedule.Attempt); s.round.IsClosed() {
+			s.round.Recorded(m.Schedule.Attempt)
+			if s.round.IsClosed() {
 				s.log.Debug("closed", "stage", s.index, "step", s.step, "after", s.elapsed(now))
 			}
 		}
@@ -99,12 +100,16 @@ func (s *stage) clock(now time.Time) *pb.Clock {
 	return message
 }
 
+// isUnderWay reports whether the round has a membership worth recording.
+func (s *stage) isUnderWay() bool { return s.started() && s.schedule != nil }
+
 func (s *stage) toRecord() (news recorded) {
 	if s.isStale() {
 		return s.recorded
 	}
 	s.countVotes()
-	if news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes); !s.started() || s.schedule == nil {
+	news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes)
+	if !s.isUnderWay() {
 		return news
 	}
 	if s.round.IsFixed() {
@@ -116,7 +121,7 @@ func (s *stage) toRecord() (news recorded) {
 
 func (s *stage) membership() *pb.Membership {
 	camps := s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)] // one sketch for each, so that a record does not grow by one for each vote
-	if !s.started() || s.schedule == nil {
+	if !s.isUnderWay() {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
 		return &pb.Membership{Schedule: schedule, Camps: camps, Passages: each(s.crews(), (*crew.Crew).ToRecord)}
 	}

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -46,7 +45,7 @@ func (c *commons) rehearsesOnce() bool {
 
 // isMeasured reports whether all the stage's peers have been, here or in another.
 func (s *stage) isMeasured() bool {
-	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return !seat.measured && (seat.hello == nil || seat.isActive()) })
+	return !s.has(func(seat *seat) bool { return !seat.measured && (seat.hello == nil || seat.isActive()) })
 }
 
 // rehearse begins and ends rehearsals. There is one for each plan until the first step, unless one is enough, and later one
@@ -57,6 +56,7 @@ func (s *stage) rehearse(now time.Time) {
 		return
 	}
 	if s.rehearsing() {
+		s.noteForecast(now)
 		if s.isSteady(now) || now.Sub(s.rehearsalBeganAt) > s.longestRehearsal() {
 			s.log.Info("rehearsed", "stage", s.index, "plan", s.plan.Version, "took", now.Sub(s.rehearsalBeganAt))
 			s.endRehearsal()
@@ -64,7 +64,7 @@ func (s *stage) rehearse(now time.Time) {
 		}
 		return
 	}
-	unmeasured := slices.ContainsFunc(s.seats, func(seat *seat) bool {
+	unmeasured := s.has(func(seat *seat) bool {
 		return seat.isActive() && seat.hello != nil && !seat.measured && seat.usesLink()
 	})
 	idle := now.Sub(s.openedAt)
@@ -83,13 +83,17 @@ func (s *stage) rehearse(now time.Time) {
 // not be held to the guess once it has company.
 func (s *seat) usesLink() bool { return len(s.flows) > 0 || s.stage.isPipelined() }
 
-// isSteady reports whether the rehearsal has stopped teaching what a plan needs: how long a round takes, and what each
-// peer could carry for others. The rounds find out the rest.
-func (s *stage) isSteady(now time.Time) bool {
+// noteForecast notes when the time that a round would take has last changed by much.
+func (s *stage) noteForecast(now time.Time) {
 	const much = 0.1
 	if math.Abs(s.pacer.Takes.Seconds-s.steadySeconds) > much*s.pacer.Takes.Seconds {
 		s.steadySeconds, s.steadySince = s.pacer.Takes.Seconds, now
 	}
+}
+
+// isSteady reports whether the rehearsal has stopped teaching what a plan needs: how long a round takes, and what each
+// peer could carry for others. The rounds find out the rest.
+func (s *stage) isSteady(now time.Time) bool {
 	learning := s.count(func(seat *seat) bool {
 		return (seat.aggregates() || s.isPipelined()) && now.Sub(s.estimator.LearntAt(seat.id)) < steadyFor
 	})
@@ -102,7 +106,7 @@ func (s *stage) longestRehearsal() time.Duration {
 	switch {
 	case !s.isPipelined():
 		return longestRehearsal
-	case slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isActive() && !seat.measured }):
+	case s.has(func(seat *seat) bool { return seat.isActive() && !seat.measured }):
 		return longestRehearsal * 2 / 3
 	}
 	return longestRehearsal / 3

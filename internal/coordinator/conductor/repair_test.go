@@ -115,6 +115,48 @@ func TestAHiccupCostsARepairOnlyWhereSilencesHaveBeenDeaths(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatOnlyOthersHearIsFencedWhenItsRoundLeavesItBehind(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.beginStep(0)
+	s.peers[0].dead = true
+	s.peers[1].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{Id: 1, ReceivedBytes: 100}}}
+	if s.play(4*time.Second, waiting); !s.seats[0].isFenced() {
+		t.Errorf("the seats are %v", s.oldest().seats)
+	}
+}
+
+func TestALoneWorkerThatRefusesEveryPassSkipsFewSteps(t *testing.T) {
+	s := newSwiftScript(t, 1)
+	s.peers[0].hand.Stalls = true
+	s.peers[0].edit = func(r *pb.Report) {
+		for _, account := range r.Work.Steps {
+			account.Refused = s.peers[0].hand.Order.Steps[0].Owes
+		}
+	}
+	for began := s.now; s.now.Sub(began) < time.Minute; {
+		s.finishStep()
+	}
+	if s.outcome.Cause != string(step.NoWorker) || s.outcome.Step > 12 {
+		t.Errorf("after a minute the receipt is %v", s.outcome)
+	}
+}
+
+func TestALoneWorkerThatHangsWithItsSumHasADeadline(t *testing.T) {
+	s := newSwiftScript(t, 1)
+	s.peers[0].hand.Stalls, s.peers[0].hand.ComputeS = true, 1
+	s.beginStep()
+	s.peers[0].hand.Waits = true
+	s.peers[0].edit = func(r *pb.Report) {
+		for _, account := range r.Work.Steps {
+			account.Counted = s.peers[0].hand.Order.Steps[0].Owes
+		}
+	}
+	began := s.now
+	if s.finishStep(); s.outcome.Cause != string(step.NoWorker) || s.now.Sub(began) > scriptedDeadline+2*time.Second {
+		t.Errorf("after %v the receipt is %v", s.now.Sub(began), s.outcome)
+	}
+}
+
 func TestANewLeaderFencesNobodyWhomItHasYetToHear(t *testing.T) {
 	s := newSwiftScript(t, 3)
 	s.beginStep(2)
@@ -291,21 +333,16 @@ func TestAStepThatWasOnlyBegunAheadOutlastsItsTrainers(t *testing.T) {
 	}
 }
 
-func TestAStepThatNoTrainerHasTheBaseForIsSkippedAtOnce(t *testing.T) {
+func TestAStageThatHasOnlyTheNewerOfTwoBasesComputesOnThat(t *testing.T) {
 	s := newOverlappingScript(t)
 	s.finishStep()
 	for _, p := range s.peers {
 		p.hand.Base = new(uint64(1)) // they have restarted
 	}
-	began := s.now
-	if s.finishStep(); !strings.Contains(s.outcome.Aborted, "state after step 0") || s.now.Sub(began) > time.Second {
-		t.Fatalf("after %v the receipt is %v", s.now.Sub(began), s.outcome)
-	}
-	for _, p := range s.peers {
-		p.hand.Base = new(uint64(2))
-	}
 	s.finishStep()
-	s.checkWhole()
+	if s.checkWhole(); s.outcome.Key.Base != 0 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
 }
 
 func TestAStepEndsIfTrainersOnlyWaitForIt(t *testing.T) {

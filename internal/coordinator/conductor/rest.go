@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/rest"
@@ -39,7 +38,7 @@ func (c *Conductor) tendRests(now time.Time) {
 		c.ending.Watch(len(c.stages), c.stages[0].last, each(c.everybody(), func(v *volunteer) rest.Trainer { return v.trainer(now) }))
 	}
 	for _, s := range c.stages {
-		if len(s.plan.GetIdled())+len(c.plans.Newest().GetIdled()) > 0 && !s.recovering {
+		if len(s.plan.GetIdled())+len(c.plans.Newest().GetIdled()) > 0 && s.phase != recovering {
 			s.tendRest(now)
 		}
 	}
@@ -59,7 +58,7 @@ func (s *stage) tendRest(now time.Time) {
 		return rest.Seat{
 			Repose: &seat.repose, ID: seat.id, Up: s.up(seat), Down: s.down(seat), Idle: seat.last.GetWork().GetIdle(), Worked: seat.offer().GetWeight() > 0 || seat.stint().HasWorked,
 			Reached: seat.last.GetStanding().GetTrainer().GetStep(), Home: seat.isHome(), Stays: s.plans.StageOf(seat.id) == s.index,
-			Present: seat.isPresent(now), Able: seat.absence(now) == nil && !seat.isAway() && !isUnfit, Member: seat.isMember(), Measured: seat.measured,
+			Present: seat.isPresent(now), Able: seat.isThere(now) && !seat.isAway() && !isUnfit, Member: seat.isMember(), Measured: seat.measured,
 		}
 	})
 	news := rest.Stage{Step: s.step, Plan: s.plan, Newest: s.plans.Newest(), Last: s.last, Seats: seats, Begun: s.begun, Over: s.ending.IsOver()}.Tend(now)
@@ -73,8 +72,8 @@ func (s *stage) tendRest(now time.Time) {
 		s.seats[i].measured = true
 	}
 	// A rehearsal's plan is made before anybody has shown a state.
-	isExposed := func(seat *seat) bool { return seat.last.GetStanding() != nil && seat.restsUnder(s.plans.Newest()) }
-	if news.WantsPlan || (!s.archives.Any() && !s.archives.AreCountedOn() && slices.ContainsFunc(s.seats, isExposed)) {
+	isExposed := func(seat *seat) bool { return seat.hasStanding() && seat.restsUnder(s.plans.Newest()) }
+	if news.WantsPlan || (!s.archives.Any() && !s.archives.AreCountedOn() && s.has(isExposed)) {
 		s.surveyor.NoteWorkers()
 	}
 }
@@ -100,16 +99,19 @@ func (c *commons) spares(v *volunteer, now time.Time, order *pb.Order) bool {
 func (s *seat) mayLag() bool {
 	r := s.last
 	isInStep := r.GetEpoch() == s.stage.epoch && r.GetPlan() == s.stage.plan.Version && r.GetStep() == s.stage.step
-	return s.isHome() && s.isDormant() && isInStep
+	return s.liesDormant() && isInStep
 }
+
+// liesDormant is isDormant for the seat whose orders the volunteer gets.
+func (s *seat) liesDormant() bool { return s.isHome() && s.isDormant() }
 
 // standing is a volunteer's as the registrar sees it. A sleeper serves the files that it has, and takes on nothing, like one that parts.
 func (v *volunteer) standing() *pb.Standing {
 	standing := v.last.GetStanding()
-	if standing == nil || !v.sleeps() {
+	if !v.sleeps() {
 		return standing
 	}
-	if len(standing.Saved)+len(standing.Saves)+len(standing.Spans) == 0 {
+	if len(standing.GetSaved())+len(standing.GetSaves())+len(standing.GetSpans()) == 0 {
 		return nil
 	}
 	standing = pb.ShallowCopy(standing)

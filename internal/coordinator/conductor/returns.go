@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
@@ -39,7 +38,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	case s.hasMissedDeadline(now, seat), reason == pb.Drop_REASON_CATCHING_UP && s.keepsListening(seat):
 		return false
 	case seat.hadHiccup():
-		return s.elapsed(now) <= s.deadline || !seat.trailedAt.After(s.round.StartedAt()) // a straggler's time is up
+		return !s.isPastDeadline(now) || !seat.trailedAt.After(s.round.StartedAt()) // a straggler's time is up
 	case s.isAppealing(now, seat):
 		reachesAll := seat.cuts == 0 || s.isCutOnlyFromOutsiders(seat)
 		return reachesAll && s.canMeetDeadline(seat) && !seat.IsQuiet(now)
@@ -48,9 +47,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	case reason == pb.Drop_REASON_CUT_OFF, seat.isOutFor(pb.Drop_REASON_TOO_SLOW) && seat.wasDroppedInRound():
 		return false // nothing has shown that the cause is gone
 	}
-	// One that handed in for the last step just before this one began is heard of a moment too late.
-	announced := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
-	if (!seat.Known() && !announced) || now.Sub(seat.declinedAt) < reviseEvery {
+	if !seat.Known() || now.Sub(seat.declinedAt) < reviseEvery {
 		return false
 	}
 	seat.declinedAt = now
@@ -69,7 +66,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 // isCutOnlyFromOutsiders reports whether all from whom a peer is cut are out as well, so that its own drop gains nothing.
 // Cuts are found one by one, and the first to go may be on the side that stays.
 func (s *stage) isCutOnlyFromOutsiders(peer *seat) bool {
-	return peer.cuts > 0 && !slices.ContainsFunc(s.peers, func(other *seat) bool { return other.works() && s.areCut(peer, other) })
+	return peer.cuts > 0 && !s.isCutFromAnyAtWork(peer)
 }
 
 // hadHiccup reports whether a peer that was dropped for silence was only presumed gone, or soon came back.
@@ -91,8 +88,8 @@ func (s *seat) wasDroppedInRound() bool {
 
 // awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough, or in time.
 func (s *stage) awaitsVerdict(now time.Time) bool {
-	return s.awaitsWeight(now) || slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		presumed := seat.isPresumed() && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
+	return s.awaitsWeight(now) || s.has(func(seat *seat) bool {
+		presumed := !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
 		alive := seat.silence(now) == nil
 		// Nobody hears one whose connections were flushed until it has dialled again.
 		appeals := s.isAppealing(now, seat) && (alive || seat.flush)
@@ -106,9 +103,9 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 // would otherwise abort as fast as they open, and no trainer would ever be in time for one again.
 func (s *stage) awaitsWeight(now time.Time) bool {
 	mayCome := func(seat *seat) bool {
-		return seat.isOutAsAbsent() && seat.contributes() && seat.absence(now) == nil
+		return seat.isOutAsAbsent() && seat.contributes() && seat.isThere(now)
 	}
-	return !s.isPipelined() && s.started() && s.elapsed(now) <= s.deadline && s.isWeightless() && slices.ContainsFunc(s.seats, mayCome)
+	return !s.isPipelined() && !s.isPastDeadline(now) && s.isWeightless() && s.has(mayCome)
 }
 
 // noteMiss expects an absent peer again if it has missed a step only because nobody waited for it.
@@ -122,7 +119,8 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 		seat.lateIn = s.step
 	}
 	expected := seat.contributes()
-	if seat.missedStep, seat.weightless = miss.Step, miss.Weightless; seat.contributes() != expected {
+	seat.missedStep, seat.weightless = miss.Step, miss.Weightless
+	if seat.contributes() != expected {
 		s.reroute(now)
 	}
 	if !s.isPipelined() {
@@ -131,8 +129,7 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 	if miss.Step+s.last.Aborts() >= s.step {
 		s.haste.CameLate(seat.id)
 	}
-	startedAt, known := s.recentStarts[miss.Step]
-	if known && now.Sub(startedAt)-time.Duration(miss.AgeMs)*time.Millisecond < s.deadline {
+	if now.Sub(s.recentStarts[miss.Step])-time.Duration(miss.AgeMs)*time.Millisecond < s.deadline {
 		seat.absent = false
 	}
 }

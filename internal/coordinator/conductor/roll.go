@@ -131,11 +131,12 @@ func (s *stage) isNewToStage(seat *seat) bool {
 	return s.last.GetDigest() != nil && !s.last.Names(seat.id)
 }
 
-// isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
+// isRunning reports whether most peers have trainers, or a pipeline's step has opened. Until then one without is waited for.
+// Later it must show one first.
 func (s *stage) isRunning(now time.Time) bool {
-	present := s.count(func(seat *seat) bool { return seat.silence(now) == nil && !seat.onlyAggregates() && !seat.rests() })
-	trainers := s.count(func(seat *seat) bool { return seat.silence(now) == nil && seat.last.GetHasTrainer() && !seat.rests() })
-	return s.last != nil && 2*trainers > present
+	present := those(s.seats, func(seat *seat) bool { return seat.silence(now) == nil && !seat.onlyAggregates() && !seat.rests() })
+	trainers := those(present, func(seat *seat) bool { return seat.last.GetHasTrainer() })
+	return s.followed != nil || (s.last != nil && 2*len(trainers) > len(present))
 }
 
 // hindrance says why a seat cannot work in this step, or is nil.
@@ -153,7 +154,7 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_SILENT, "nobody heard from it for %v", commit.SilentAfter)
 	case s.isLeftBehind(now, seat):
 		return seat.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", commit.SilentAfter)
-	case seat.Known() && seat.last.GetLife() != 0 && !seat.sendsNamed():
+	case seat.hasRestarted():
 		// The step knows only its first hand-in. What is wrong with a later one is no fault of that.
 		return seat.dropped(pb.Drop_REASON_SILENT, "it restarted during the round")
 	case h.GetRefused() != "":

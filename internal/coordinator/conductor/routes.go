@@ -31,12 +31,11 @@ func (c *Conductor) openDetours(now time.Time) {
 }
 
 // findWays works out how each volunteer can reach the peers that it seeks. It reads all stages, so none may be at work meanwhile.
-func (c *Conductor) findWays(ids []uint64) {
-	for _, v := range c.volunteers {
+func (c *Conductor) findWays(everybody []*volunteer) {
+	for _, v := range everybody {
 		v.directions = routes.Directions{}
 	}
-	for _, id := range ids {
-		seeker := c.volunteers[id]
+	for _, seeker := range everybody {
 		sought := seeker.last.GetSought()
 		for _, id := range sought[:min(len(sought), member.MostSought)] {
 			var from *pb.Source_Holder

@@ -68,6 +68,7 @@ type seat struct {
 	blamedAt      time.Time // when the planner last thought about doing without it as an owner
 	wasLightened  bool      // it has lost slices because its link had fallen
 	falter        falter
+	hasFaltered   bool      // for longer than a hiccup, in this step
 	shedAt        time.Time // when it last lost slices with a full uplink, so that their results may be in its parts' way
 	trailedAt     time.Time // when its upload last lagged, though the peer was heard
 	declinedAt    time.Time // when the planner last thought about letting it in
@@ -153,6 +154,9 @@ func (s *seat) absence(now time.Time) *pb.Drop {
 	return s.silence(now)
 }
 
+// isThere reports whether the peer is, for this step.
+func (s *seat) isThere(now time.Time) bool { return s.absence(now) == nil }
+
 func (s *seat) contributes() bool {
 	if s.Known() {
 		return s.Weight() > 0
@@ -216,7 +220,7 @@ func (s *seat) order(now time.Time) *pb.Order {
 	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule
 	behind := s.report().GetEpoch() != schedule.GetEpoch() || s.report().GetSerial() != schedule.GetSerial()
 	isOnItsWay := s.toldLife == s.last.GetLife() && s.sent == schedule.GetSerial() && now.Sub(s.sentAt) <= 2*heartbeatEvery
-	if s.isHome() && s.isDormant() && s.pace != nil { // or it would report as often as a member
+	if s.liesDormant() && s.pace != nil { // or it would report as often as a member
 		order.Pace = &pb.Pace{Serial: s.pace.Serial, Ready: s.pace.Ready, Estimate: s.pace.Estimate}
 	}
 	if behind && !s.mayLag() && !isOnItsWay {
@@ -252,12 +256,13 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 	lacksResult := (!s.isActive() || s.download.lagging) && receipt.Aborted == ""
 	s.returning = lacksResult && !s.isOutFor(pb.Drop_REASON_TOO_SLOW)
 	s.serveProbation(receipt)
-	if disputes := s.Disputes(); disputes == s.disputed && s.isActive() && receipt.Aborted == "" {
+	hasFinished := s.isActive() && receipt.Aborted == ""
+	if disputes := s.Disputes(); disputes == s.disputed && hasFinished {
 		s.disputed = 0
 	} else {
 		s.disputed = min(disputes, mostDisputes-1)
 	}
-	if s.isActive() && receipt.Aborted == "" {
+	if hasFinished {
 		s.measured, s.overdue = s.measured || s.usesLink(), false
 	}
 }

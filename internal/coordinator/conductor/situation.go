@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -8,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
 // A link that is not in the way carries this much.
@@ -56,6 +58,23 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	return situation
 }
 
+// besideParcels leaves a round what the next step's microbatches leave of each link. That counts for the bits: a line that is
+// too slow for many microbatches has nearly all of its link, and one that they fill has half.
+func (s *stage) besideParcels(situation planner.Situation) planner.Situation {
+	if !s.overlaps() || !s.boundsNoise() {
+		return situation
+	}
+	situation.Rates = slices.Clone(situation.Rates)
+	for i, seat := range s.seats {
+		for _, link := range [...]int{forecast.Uplink(i), forecast.Downlink(i)} {
+			situation.Rates[link] *= pipeline.RoundsShare(s.settings.Pipeline, s.index, len(s.stages), seat.last.GetWork().GetRate(), situation.Rates[link])
+		}
+	}
+	return situation
+}
+
+func (c *commons) overlaps() bool { return c.isPipelined() && c.settings.Pipeline.Overlap }
+
 // However small the groups are, a member may send to this many owners.
 const mostOwners = 64
 
@@ -100,7 +119,7 @@ func (s *stage) foretell(now time.Time) {
 	dead := s.count(func(seat *seat) bool { return seat.gone != nil || (!seat.isMember() && seat.wasDroppedInRound()) })
 	isOutdated := s.foretold == 0 || dead > s.foretoldAfter
 	if isOutdated && s.round.IsTimed() && len(s.slices) > 0 {
-		situation := s.situation(now)
+		situation := s.besideParcels(s.situation(now))
 		outlook := situation.Forecast(situation.Layout)
 		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(outlook.Answered()), dead
 	}

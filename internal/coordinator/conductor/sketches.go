@@ -20,22 +20,29 @@ import (
 
 // testify takes the sketch of any report as it arrives: a late hand-in is as good a witness as any.
 func (v *volunteer) testify(report *pb.Report) {
-	if seat := v.seat; seat != nil && !seat.stage.isDecided() && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
-		seat.stage.ballot.Vote(v.id, v.name, report.HandIn.GetSketch(), false)
-		hasSketches := seat.stage.last.GetSketch() != nil || len(seat.stage.last.GetTie()) > 0 // or one key could have all refused
-		if at := report.Standing.GetTrainer(); hasSketches && at.GetStep()+1 == report.Step && at.GetStage() == report.Stage {
-			seat.stage.ballot.Vote(v.id, v.name, report.Standing.GetSketch(), false)
-		}
-		seat.voteByAsk(report)
-		seat.stage.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
+	if v.seat == nil {
+		return
 	}
+	s := v.seat.stage
+	if s.isDecided() || report.Step != s.step || int(report.Stage) != s.index {
+		return
+	}
+	s.ballot.Vote(v.id, v.person, v.name, report.HandIn.GetSketch(), false)
+	hasSketches := s.last.GetSketch() != nil || len(s.last.GetTie()) > 0 // or one key could have all refused
+	if at := report.Standing.GetTrainer(); hasSketches && at.GetStep()+1 == report.Step && at.GetStage() == report.Stage {
+		s.ballot.Vote(v.id, v.person, v.name, report.Standing.GetSketch(), false)
+	}
+	if hasSketches || s.oldest().work != nil {
+		v.seat.voteByAsk(report)
+	}
+	s.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
 }
 
-// voteByAsk is for a pipeline's replica that has no microbatches, and so hands nothing in.
+// voteByAsk lets a pipeline's replicas bear each other out before they begin. One that gets no microbatches hands nothing in.
 func (s *seat) voteByAsk(report *pb.Report) {
 	for _, ask := range report.Work.GetAsks() {
-		if ask.Base != nil && *ask.Base+1 == s.stage.step && ask.Stage == report.Stage && s.stage.oldest().work != nil && !s.stint().HasWorked {
-			s.stage.ballot.Vote(s.id, s.name, ask.Sketch, false)
+		if ask.Base != nil && *ask.Base+1 == s.stage.step && ask.Stage == report.Stage {
+			s.stage.ballot.Vote(s.id, s.person, s.name, ask.Sketch, false)
 		}
 	}
 }
@@ -92,23 +99,28 @@ func (s *stage) needsSecondSketch() bool {
 	return s.isProduction() && s.elapsed(s.tickedAt) < s.deadline && len(s.computersOf(hasVoted)) == 1
 }
 
-// countVotes brings the tally up to date.
-func (s *stage) countVotes() {
-	others := alarm.Others{
-		ToCome:     s.count((*seat).owesVote),
-		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
-	}
-	s.auditor = 0
-	scriptFollows := false
+// audit returns an archive whose script has the step's state, with its sketch, and whether some script is about to have it.
+func (s *stage) audit() (auditor uint64, sketch *pb.Sketch, scriptFollows bool) {
 	for id, report := range s.archives.Heard(s.tickedAt, keepers.SilentAfter) {
 		standing := keepers.StandingIn(report, s.index)
 		if standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
-			s.auditor, others.Archive = id, standing.Sketch
+			auditor, sketch = id, standing.Sketch
 		}
 		scriptFollows = scriptFollows || standing.GetComputes() && standing.GetTrainer() != nil && standing.Trainer.Step+2 == s.step
 	}
-	if scriptFollows && s.auditor == 0 && others.ToCome == 0 && s.needsSecondSketch() {
-		others.ToCome = 1
+	return auditor, sketch, scriptFollows
+}
+
+// countVotes brings the tally up to date.
+func (s *stage) countVotes() {
+	others := alarm.Others{
+		ToCome:     each(those(s.seats, (*seat).owesVote), func(seat *seat) uint64 { return seat.person }),
+		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
+	}
+	var scriptFollows bool
+	s.auditor, others.Archive, scriptFollows = s.audit()
+	if scriptFollows && s.auditor == 0 && len(others.ToCome) == 0 && s.needsSecondSketch() {
+		others.ToCome = []uint64{0}
 	}
 	s.tally = s.ballot.Count(others)
 	// To be the first to have replayed after a tie, or the last one left, does not make a replica right.
@@ -144,7 +156,8 @@ func (s *stage) tie() []*pb.Volunteer {
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
 // whether the step must wait: because there were any. It must come before each attempt to commit.
 func (s *stage) refuseDiverged(now time.Time) (wait bool) {
-	if s.countVotes(); s.tally.Winner == nil {
+	s.countVotes()
+	if s.tally.Winner == nil {
 		return false
 	}
 	for _, seat := range s.seats {
@@ -163,7 +176,11 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 
 // verdictOn says why a member's hand-in cannot count beside the winners', or is nil.
 func (s *stage) verdictOn(seat *seat) *pb.Drop {
-	switch sketch := seat.sketch(); {
+	sketch := seat.sketch()
+	if sketch == nil && seat.Weight() == 0 && s.isPipelined() {
+		sketch = s.ballot.Of(seat.id) // it had nothing to hand in
+	}
+	switch {
 	case seat.revoked: // and so it had no vote
 		return seat.silence(seat.ReportedAt)
 	case sketch == nil && seat.Weight() == 0, sketch != nil && alarm.Has(s.tally.Winner, seat.id):
@@ -190,16 +207,20 @@ func (s *stage) awaitsSketch() bool {
 	if s.tally.Winner == nil {
 		return !s.tally.Settled && len(s.tally.Camps) > 0
 	}
-	return slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.Weight() > 0 && seat.sketch() == nil })
+	return s.has(func(seat *seat) bool { return seat.isMember() && seat.Weight() > 0 && seat.sketch() == nil })
 }
 
 // whyTied is empty unless the step is to abort for a tie. One right after another waits for the deadline, as only a further vote can help.
 func (s *stage) whyTied(now time.Time) string {
-	if !s.tally.Tied || (len(s.last.GetTie()) > 0 && s.elapsed(now) <= s.deadline) {
+	if !s.tally.Tied || (len(s.last.GetTie()) > 0 && !s.isPastDeadline(now)) {
 		return ""
 	}
-	if now.Sub(s.introducedAt) < recoverWithin && len(s.tally.Voters()) < len(s.seats) && s.elapsed(now) <= s.deadline {
-		return "" // the others may be about to find this conductor too
+	// Others may be about to find this conductor too, and a member without microbatches may be applying the last result.
+	mayVote := func(seat *seat) bool {
+		return s.ballot.Of(seat.id) == nil && (now.Sub(s.introducedAt) < recoverWithin || (seat.isActive() && !seat.hasHandedIn() && seat.standing() != nil))
+	}
+	if s.has(mayVote) && !s.isPastDeadline(now) {
+		return ""
 	}
 	const mostNamed = 4
 	tie := s.tie()
@@ -227,7 +248,8 @@ func (s *stage) noteSketches(receipt *pb.Receipt) {
 	if receipt.Aborted == "" {
 		return
 	}
-	if receipt.Tie = s.tie(); t.Contradicted {
+	receipt.Tie = s.tie()
+	if t.Contradicted {
 		receipt.Tie = append(receipt.Tie, &pb.Volunteer{Id: s.auditor, Name: identity.ArchiveName})
 	} else if archive := s.awaitedArchive(); archive != nil {
 		receipt.Tie = append(receipt.Tie, archive)

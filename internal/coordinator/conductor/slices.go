@@ -58,7 +58,8 @@ func (s *stage) reslice(now time.Time, due bool) {
 	if plan.Layout == nil && (settled || (!broken && s.started())) {
 		return
 	}
-	if s.ownerlessAt = cmp.Or(s.ownerlessAt, now); plan.Layout != nil {
+	s.ownerlessAt = cmp.Or(s.ownerlessAt, now)
+	if plan.Layout != nil {
 		s.ownerlessAt = time.Time{}
 		s.adoptCopies(plan)
 	}
@@ -88,7 +89,8 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 	}
 	var seats vector.Set
 	for _, seat := range s.seats {
-		if seat.mirrored = seat.mirrored || (s.started() && seat.mayBeDead(now)); seat.mirrored && seat.isMember() {
+		seat.mirrored = seat.mirrored || (s.started() && seat.mayBeDead(now))
+		if seat.mirrored && seat.isMember() {
 			seats.Add(seat.index)
 		}
 	}
@@ -107,7 +109,8 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 	}
 	s.changed = s.changed || isNew
 	wasToTake, was := s.outlook.End, s.slices
-	if s.route(now, layout); !s.started() {
+	s.route(now, layout)
+	if !s.started() {
 		return
 	}
 	if moved {

@@ -29,9 +29,10 @@ type stall struct {
 	parcels                  int       // the most that the seats have had
 	arrivedAt                time.Time // the last of those
 	suspects                 int       // so far
+	backlog                  crew.Backlog
 }
 
-func (c *commons) noteMove(now time.Time, p *passage, moves int) {
+func (c *commons) restartStall(now time.Time, p *passage, moves int) {
 	deadline, microbatches := c.stages[0].deadline, c.shapeOf(p).Microbatches
 	mostS := max(mostDeadlines*deadline.Seconds(), patience*float64(microbatches+len(c.stages))*p.roster.UsualS)
 	thrice := func(s float64) time.Duration { return seconds(min(patience*s, mostS)) }
@@ -58,13 +59,12 @@ func (c *commons) holders(p *passage) []crew.Holder {
 	})
 }
 
-// watchStall has a worker fenced that holds the oldest step up, or lets it only trickle, if another can do its work. A neighbour may be denying what
-// that one has sent, so if the step stalls again it is the neighbour's turn.
-func (c *Conductor) watchStall(now time.Time) {
-	p := c.oldest()
-	holders, moves, parcels, limit := c.holders(p), 0, 0, p.stall.limit
+// noteMoves keeps a step's stall up to date, and returns how long nothing may move.
+func (c *commons) noteMoves(now time.Time, p *passage, holders []crew.Holder) (limit time.Duration) {
+	moves, parcels, limit := 0, 0, p.stall.limit
 	for _, h := range holders {
-		if moves += h.Owed - h.Left; h.Queued > 0 {
+		moves += h.Owed - h.Left
+		if h.Queued > 0 {
 			limit = max(limit, p.stall.patience/2)
 		}
 		if h.Fault != 0 { // or whoever takes its cells over would be fenced for the same stall
@@ -74,23 +74,33 @@ func (c *Conductor) watchStall(now time.Time) {
 			parcels += int(sighting.Microbatches)
 		}
 	}
-	if moves += parcels; parcels > p.stall.parcels {
+	moves += parcels
+	if parcels > p.stall.parcels {
 		p.stall.parcels, p.stall.arrivedAt = parcels, now
 	}
-	if moves != p.stall.moves || !p.isComputing() || p.stall.movedAt.IsZero() {
-		c.noteMove(now, p, moves)
+	if moves != p.stall.moves || p.work == nil || p.stall.movedAt.IsZero() {
+		c.restartStall(now, p, moves)
 	}
 	if p.lacksTrainers() || !p.isComputing() || p.stall.excusedAt.IsZero() {
 		p.stall.excusedAt = now
 	}
+	return limit
+}
+
+// watchStall has a worker fenced that holds the oldest step up, or lets it only trickle, if another can do its work. A neighbour may be denying what
+// that one has sent, so if the step stalls again it is the neighbour's turn.
+func (c *Conductor) watchStall(now time.Time) {
+	p := c.oldest()
+	holders := c.holders(p)
+	limit := c.noteMoves(now, p, holders)
 	since := latest(p.stall.excusedAt, c.bornAt)
 	isDripping := now.Sub(since) > time.Duration(2+2*p.stall.suspects)*p.stall.patience
-	if now.Sub(latest(p.stall.movedAt, since)) <= limit && !isDripping {
-		return
-	}
-	suspect, isFound := crew.WhoStalls(holders)
-	if isFound && p.stall.suspects%2 == 1 {
-		suspect, isFound = crew.WhoDenies(holders, c.queue.Order(suspect.Worker).Steps[0])
+	suspect, isFound := p.stall.backlog.WhoTrickles(now, p.openedAt, holders, p.stall.limit)
+	if !isFound && (now.Sub(latest(p.stall.movedAt, since)) > limit || isDripping) {
+		suspect, isFound = crew.WhoStalls(holders)
+		if isFound && p.stall.suspects%2 == 1 {
+			suspect, isFound = crew.WhoDenies(holders, c.queue.Order(suspect.Worker).Steps[0])
+		}
 	}
 	couldTakeOver := func(other step.Candidate) bool {
 		return other.Peer != suspect.Peer && p.crews[suspect.Stage].Stints[other.Peer].IsReady()
@@ -98,7 +108,7 @@ func (c *Conductor) watchStall(now time.Time) {
 	if !isFound || !slices.ContainsFunc(p.roster.Stages[suspect.Stage], couldTakeOver) {
 		return
 	}
-	p.stall.excusedAt, p.stall.suspects = now, p.stall.suspects+1
+	p.stall.excusedAt, p.stall.suspects, p.stall.backlog = now, p.stall.suspects+1, crew.Backlog{}
 	c.log.Info("it passes too few microbatches on", "stage", suspect.Stage, "step", p.key.Step, "peer", c.nameOrID(suspect.Peer))
 	for _, work := range c.queue.Open() {
 		work.Suspect(suspect.Worker)
@@ -111,7 +121,7 @@ func (c *Conductor) isHeldUpBy(now time.Time, stage int) bool {
 	if p.work == nil {
 		return c.holdsTrainersUp(now) && now.Sub(p.askedAt) > c.stages[stage].deadline/2 && !p.crews[stage].Has((*crew.Stint).IsReady)
 	}
-	if p.askedAt.IsZero() || now.Sub(p.stall.movedAt) <= p.stall.limit {
+	if p.askedAt.IsZero() || !p.isComputing() || now.Sub(p.stall.movedAt) <= p.stall.limit {
 		return false
 	}
 	if p.lacksTrainers() {

@@ -69,7 +69,7 @@ func (c *commons) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 
 // isCatchingUp reports whether the step should go on without a seat, because it lacks the stage's state.
 func (s *stage) isCatchingUp(seat *seat) bool {
-	if seat.last.GetStanding() == nil || seat.Known() || s.last == nil {
+	if !seat.hasStanding() || seat.Known() || s.last == nil {
 		return false
 	}
 	lag := s.lag(seat.volunteer, s.position())
@@ -85,7 +85,7 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 
 // noteGain ends a step for a peer that may be catching up.
 func (s *stage) noteGain(seat *seat) {
-	if seat.last.GetStanding() == nil || !seat.isHome() {
+	if !seat.hasStanding() || !seat.isHome() {
 		return
 	}
 	step := pursuit.Step{
@@ -135,7 +135,7 @@ func (s *stage) whyPausing(now time.Time) string {
 
 // pausesFor is a joiner for which no further step begins, or nil.
 func (s *stage) pausesFor(now time.Time) *seat {
-	i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil && seat.pursuit.HasRespite(now) })
+	i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.hasStanding() && seat.pursuit.HasRespite(now) })
 	if i < 0 || s.holdsEditionUp() {
 		return nil
 	}
@@ -159,7 +159,7 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 // come back, as after a loss of power. Whoever a new plan puts there could do nothing without it.
 func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 	standing := seat.last.GetStanding()
-	if seat.absence(now) != nil {
+	if !seat.isThere(now) {
 		return seat.mayComeBack() && s.hasFile(seat) && now.Sub(seat.lastThereAt()) < s.deadline
 	}
 	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
@@ -177,10 +177,10 @@ func (s *stage) hasFile(seat *seat) bool {
 // awaitsOwner gives a peer that could aggregate until the deadline to catch up or to move in. Only a step without any owner
 // waits so, as it would otherwise be lost.
 func (s *stage) awaitsOwner(now time.Time) bool {
-	return s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
+	return !s.isPastDeadline(now) && s.has(func(seat *seat) bool {
 		if seat.isElsewhere() { // however many steps it has left there, which take no longer for this one's waiting
 			return seat.aggregates() && !seat.hasMovedOn() && seat.silence(now) == nil
 		}
-		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
+		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.isThere(now)
 	})
 }

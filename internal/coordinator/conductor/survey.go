@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -20,8 +19,9 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 	run := survey.Run{
 		Plans: c.plans, Controls: c.controls, Stages: each(c.stages, (*stage).surveyed), LedSince: c.bornAt, Begun: c.hasBegun(),
 		Pipelined: c.isPipelined(), RehearsesOnce: c.rehearsesOnce(),
+		HasOffWork: slices.ContainsFunc(c.everybody(), func(v *volunteer) bool { return v.sitsOut.offWork }),
 	}
-	answers := each(slices.Sorted(maps.Keys(c.volunteers)), func(id uint64) survey.Answer { return c.volunteers[id].answer(now) })
+	answers := each(inOrder(c.everybody()), func(v *volunteer) survey.Answer { return v.answer(now) })
 	begun := c.surveyor.Begin(now, run, answers)
 	if begun == nil {
 		return nil
@@ -45,14 +45,14 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 }
 
 func (c *Conductor) isRecovering() bool {
-	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering })
+	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.phase == recovering })
 }
 
 func (c *commons) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
 		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: controls.TargetS(c.settings, c.plans.Newest()),
-		Noise: controls.Noise(c.settings, c.plans.Newest()), StateBytes: float64(c.registrar.LargestBytes()),
+		Noise: controls.Noise(c.settings, c.plans.Newest()), StateBytes: float64(c.registrar.LargestBytes()), UnsentBytes: c.unsentBytes,
 	}
 }
 
@@ -66,7 +66,8 @@ func (s *stage) surveyed() survey.Stage {
 
 func (v *volunteer) answer(now time.Time) survey.Answer {
 	return survey.Answer{
-		ID: v.id, Present: v.isPresent(now), Unheard: now.Sub(latest(v.ReportedAt, v.ExcusedAt)), Barred: v.revoked || v.suspended != "",
+		ID: v.id, Present: v.isPresent(now), Unheard: now.Sub(latest(v.ReportedAt, v.ExcusedAt)), IsLeftBehind: v.wasLeftBehind && v.last == nil,
+		Barred:  v.revoked || v.suspended != "",
 		Leaving: v.last.GetLeaving(), Missed: v.returning, Landmarks: len(v.landmarks),
 		Pipes: v.seat != nil && v.seat.stage.isPipelined() && !v.seat.rests(),
 	}

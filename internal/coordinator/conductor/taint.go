@@ -1,18 +1,42 @@
 package conductor
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
+)
 
 // A step is tainted if some replica did microbatches on wrong weights: see package crew.
 
+// findingOn takes the state on which a replica would begin. Where no vote could outweigh it, nothing is gained by a wait.
+func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
+	if shown.Sketch == nil || s.last.GetSketch() == nil {
+		return alarm.BorneOut
+	}
+	if shown.After+1 < s.step { // the last step's hand-ins have shown that state
+		if drift.Between(shown.Sketch, s.last.Sketch).Diverged() {
+			return alarm.Outvoted
+		}
+		return alarm.BorneOut
+	}
+	_, archive, scriptFollows := s.audit()
+	switch finding := s.ballot.Find(id, shown.Sketch, archive); {
+	case scriptFollows && len(s.seats) > 1, finding == alarm.Outvoted:
+		return finding
+	case finding == alarm.BorneOut || len(s.seats) < 3:
+		return alarm.BorneOut
+	}
+	return alarm.Alone
+}
+
 // workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.
 func (s *stage) workedAstray(seat *seat) bool {
-	right, own := s.tally.Winner.GetSketch(), seat.sketch()
-	if s.oldest().isAhead() {
-		right, own = s.last.Sketch, nil // the last step's hand-ins have shown that state
-	} else if seat.isActive() && !seat.Known() {
-		return false
-	}
-	return seat.stint().Strayed(right, own)
+	stint, mayShow := seat.stint(), seat.isActive() && !seat.Known()
+	return stint.Strayed(crew.State{After: s.step - 2, Sketch: s.last.GetSketch()}, nil) ||
+		(!mayShow && stint.Strayed(crew.State{After: s.step - 1, Sketch: s.tally.Winner.GetSketch()}, seat.sketch()))
 }
 
 // whyTainted says why no stage of a pipeline may apply the step, or is empty. It does not matter why the replica is out.
@@ -35,6 +59,8 @@ func (s *stage) workedUnchecked(seat *seat) bool {
 	return seat.stint().NeverShowed() && seat.sketch() == nil && !seat.isExpected() && s.tally.Winner != nil
 }
 
+// hasSpoilt is false of a replica that has gone wrong in the last update, and has computed only on the state before.
 func (s *stage) hasSpoilt(seat *seat) bool {
-	return seat.stint().HasWorked && (s.workedAstray(seat) || s.hasDiverged(seat))
+	hasUsed := func(c *crew.Crew) bool { return c.MayHaveUsed(seat.id, s.step-1) }
+	return s.workedAstray(seat) || (s.hasDiverged(seat) && slices.ContainsFunc(s.crews(), hasUsed))
 }

@@ -29,6 +29,19 @@ type legacy struct {
 	shownAt    time.Time
 }
 
+// beginRecovery is for the step that is open at a takeover. A receipt may have to name a peer before it is heard.
+func (s *stage) beginRecovery() {
+	if len(s.seats) > 0 {
+		s.phase = recovering
+	}
+	for _, member := range s.last.GetMembers() {
+		if seat := s.seatOf[member.Id]; seat != nil {
+			seat.name, seat.handedInFor = member.Name, s.last.Step
+		}
+	}
+	s.takeNames(s.last)
+}
+
 // readRecord finds the stage's open round in the ledger's record.
 func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) {
 	s.legacy.at = at
@@ -61,7 +74,7 @@ func (s *stage) inheritVotes(m *pb.Membership) {
 	for _, camp := range m.Camps {
 		for _, was := range camp.Voters {
 			seat := s.seatOf[was.Id]
-			s.ballot.Vote(was.Id, was.Name, camp.Sketch, m == s.legacy.membership && seat != nil && bound.Has(seat.index))
+			s.ballot.Vote(was.Id, was.Ticket, was.Name, camp.Sketch, m == s.legacy.membership && seat != nil && bound.Has(seat.index))
 		}
 	}
 }
@@ -70,10 +83,26 @@ func (s *stage) inheritVotes(m *pb.Membership) {
 // anything twice. Of their word it takes only a schedule that a coordinator has sealed, and that is newer than the
 // ledger's. It may enlist other stages' peers, so none may be at work meanwhile.
 func (s *stage) recover(now time.Time) {
-	if !s.recovering {
+	if s.phase != recovering {
 		return
 	}
-	var newest *allreduce.Schedule
+	newest := s.newestSchedule()
+	if s.has(func(seat *seat) bool { return seat.last != nil }) {
+		s.legacy.reachedAt = cmp.Or(s.legacy.reachedAt, now)
+	}
+	if newest != nil && (s.legacy.shown == nil || allreduce.Newer(newest.Schedule, s.legacy.shown)) {
+		s.legacy.shown, s.legacy.shownAt = newest.Schedule, now
+	}
+	if s.legacy.reachedAt.IsZero() && s.legacy.clock != nil {
+		s.round.ResumeClock(now, *s.legacy.clock, now.Sub(s.legacy.at)) // a stage has no leader until one has heard it
+	}
+	if !s.awaitsPeers(now, newest) {
+		s.endRecovery(now, newest)
+	}
+}
+
+// newestSchedule is that of the open round, by the ledger or by any peer, or nil.
+func (s *stage) newestSchedule() (newest *allreduce.Schedule) {
 	consider := func(m *pb.Schedule) {
 		if s.isOwn(m) && (newest == nil || allreduce.Newer(m, newest.Schedule)) {
 			if schedule, err := allreduce.Read(m, s.chunkValues); err == nil {
@@ -82,33 +111,26 @@ func (s *stage) recover(now time.Time) {
 		}
 	}
 	consider(s.legacy.membership.GetSchedule())
-	heard := 0
 	for _, seat := range s.seats {
-		if seat.hello != nil {
-			heard++
-			consider(seat.hello.Schedule)
-		}
-		if seat.last != nil {
-			s.legacy.reachedAt = cmp.Or(s.legacy.reachedAt, now)
-		}
+		consider(seat.hello.GetSchedule())
 	}
-	if newest != nil && (s.legacy.shown == nil || allreduce.Newer(newest.Schedule, s.legacy.shown)) {
-		s.legacy.shown, s.legacy.shownAt = newest.Schedule, now
-	}
-	if s.legacy.reachedAt.IsZero() && s.legacy.clock != nil {
-		s.round.ResumeClock(now, *s.legacy.clock, now.Sub(s.legacy.at)) // a stage has no leader until one has heard it
-	}
+	return newest
+}
+
+// awaitsPeers reports whether too few have said what they were doing, and more may yet.
+func (s *stage) awaitsPeers(now time.Time, newest *allreduce.Schedule) bool {
+	heard := s.count(func(seat *seat) bool { return seat.hello != nil })
 	// Under churn some seat is always dead, and nearly all members are as good as all: they show one schedule.
 	unheard := s.count(func(seat *seat) bool { return seat.hello == nil && (newest == nil || newest.IsMember(seat.index)) })
-	// A peer that is heard but cannot hear never says hello.
-	mayYetHear := heard == 0 && !s.isSilent(now) && now.Sub(cmp.Or(s.legacy.reachedAt, now)) < recoverWithin
-	if rollback, _ := s.registrar.Rollback(s.index); rollback != nil {
-		mayYetHear = false // it voids whatever they were doing, and they may all have left
-	}
-	if 10*unheard > heard && (s.awaitsHellos(now) || mayYetHear) {
-		return
-	}
-	s.recovering = false
+	// A peer that is heard but cannot hear never says hello. A rollback voids whatever they were doing, and they may all have left.
+	rollback, _ := s.registrar.Rollback(s.index)
+	mayYetHear := heard == 0 && rollback == nil && !s.isSilent(now) && now.Sub(cmp.Or(s.legacy.reachedAt, now)) < recoverWithin
+	return 10*unheard > heard && (s.awaitsHellos(now) || mayYetHear)
+}
+
+// endRecovery takes up the round from its newest schedule, if it has one.
+func (s *stage) endRecovery(now time.Time, newest *allreduce.Schedule) {
+	s.phase = working
 	for _, was := range s.last.GetDropped() {
 		if v := s.volunteers[was.Id]; v != nil && v.seatedIn == s && v.last == nil && was.Reason <= pb.Drop_REASON_LEFT {
 			v.ExcusedAt, v.ReportedAt = time.Time{}, now.Add(-2*commit.SilentAfter) // it was gone before, and is not waited for again
@@ -124,7 +146,7 @@ func (s *stage) recover(now time.Time) {
 	if s.started() {
 		s.start(now, s.round.StartedAt())
 		s.reprieve(now)
-	} else if s.isPipelined() && (s.round.Attempt() > 1 || s.count((*seat).Known) > 0) {
+	} else if s.isPipelined() && (s.round.Attempt() > 1 || s.has((*seat).Known)) {
 		s.start(now, time.Time{}) // it was under way, so a retry must be a new attempt
 	}
 	for _, seat := range s.seats {

@@ -188,7 +188,7 @@ func TestANewLeaderWaitsPastTheDeadlineForNobodyWhoHasNotHandedIn(t *testing.T) 
 		s.peers[late].dead = false
 		s.takeOver()
 		for passed := paceEvery; passed <= time.Second; passed += paceEvery {
-			if s.play(paceEvery, waiting); s.seats[late].isMember() && !s.recovering && (wasDropped || passed == time.Second) {
+			if s.play(paceEvery, waiting); s.seats[late].isMember() && s.phase != recovering && (wasDropped || passed == time.Second) {
 				t.Fatalf("it was dropped as silent: %v, and after %v it is a member", wasDropped, s.elapsed(s.now))
 			}
 		}

@@ -34,7 +34,8 @@ func (c *Conductor) beginTick(now time.Time) {
 // takeTurns postpones the stages that this tick has no time left for, those that have waited least.
 func (c *Conductor) takeTurns(now time.Time, stages []*stage) {
 	for _, s := range slices.SortedStableFunc(slices.Values(stages), func(a, b *stage) int { return a.pacedAt.Compare(b.pacedAt) }) {
-		if s.postponed = c.flowsPaced >= flowsPerTick; s.isDue(now) {
+		s.postponed = c.flowsPaced >= flowsPerTick
+		if s.isDue(now) {
 			c.flowsPaced += s.flowsToPace()
 			if s.crowded && s.schedule == nil {
 				c.flowsPaced += 2 * s.flowsToPace() // it is sliced and announced too
@@ -56,7 +57,7 @@ func (s *stage) flowsToPace() int {
 
 func (s *stage) isDue(now time.Time) bool {
 	every, isIdle := s.beat().pace, !s.started() && !s.rehearsing()
-	if s.crowded && isIdle && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.quarantined }) {
+	if s.crowded && isIdle && !s.has(func(seat *seat) bool { return seat.quarantined }) {
 		every = idlePaceEvery
 	}
 	return !s.postponed && !s.isDecided() && now.Sub(s.pacedAt) >= every-TickEvery/2
@@ -69,7 +70,7 @@ func (s *stage) canWait(now time.Time) bool {
 	}
 	troubled := func(seat *seat) bool { return seat.isPresumed() || seat.isMember() == seat.IsQuiet(now) } // it may be going, or coming back
 	overdue := s.started() && s.elapsed(now) >= s.deadline
-	return s.crowded && !overdue && !s.isDue(now) && !s.isStale() && !slices.ContainsFunc(s.seats, troubled)
+	return s.crowded && !overdue && !s.isDue(now) && !s.isStale() && !s.has(troubled)
 }
 
 // A beat is how often things are done.

@@ -42,7 +42,8 @@ func (s *seat) arrived() (parts int) {
 func (s *stage) backlogOf(seat *seat, owns, unfit []bool) (b backlog) {
 	results := 0
 	for _, f := range seat.flows {
-		if b.parts, results = b.parts+f.PartsLeft(), results+f.ResultsLeft(); unfit[f.To] {
+		b.parts, results = b.parts+f.PartsLeft(), results+f.ResultsLeft()
+		if unfit[f.To] {
 			b.held += f.PartsLeft()
 		} else if f.IsReported() {
 			b.known += f.PartsLeft()
@@ -74,7 +75,8 @@ func (s *stage) countUploads(now time.Time) {
 		if owed.held > 0 || owed.all == 0 || seat.owed.all == 0 { // and so whenever its flows are new
 			seat.upload.restart()
 		}
-		seat.upload.lagging = seat.upload.isOverdue(now, owed.all, s.timePerChunk())
+		seat.upload.note(now, owed.all, s.timePerChunk())
+		seat.upload.lagging = seat.upload.isOverdue(now)
 		if seat.upload.lagging && seat.isActive() && seat.Unheard(now) < presumeAfter {
 			seat.trailedAt = now
 		}
@@ -109,7 +111,8 @@ func (s *stage) updateMargin(now time.Time, seat *seat, owed backlog) {
 		}
 		parts = max(0, seat.arrived())
 	}
-	switch seat.margin.at, seat.margin.arrived = now, 0; {
+	seat.margin.at, seat.margin.arrived = now, 0
+	switch {
 	case !seat.isMember():
 		seat.margin.add(-passed)
 	case owed.parts > 0:
@@ -134,6 +137,10 @@ func (s *stage) acquitSenders(owner *seat) {
 
 // causesRepairs reports whether a member is cut from most of those that work, or has lost slices by its own fall. A late
 // fall is forgiven if its upload has never lagged, as it has had no time to make up for it.
+// In a pipeline, one that has failed as an owner and now lags must leave others the time to compute its cells.
 func (s *stage) causesRepairs(seat *seat, working int) bool {
+	if s.isPipelined() && seat.relieved && seat.upload.lagging {
+		return true
+	}
 	return 2*seat.cuts > max(working, 2) || (seat.wasLightened && (!seat.trailedAt.IsZero() || s.elapsed(s.disturbedAt) < s.deadline/2))
 }

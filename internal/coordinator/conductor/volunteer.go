@@ -28,6 +28,7 @@ const (
 type volunteer struct {
 	id     uint64
 	name   string
+	person uint64     // whose voice it shares, or 0
 	hello  *pb.Hello  // nil until it has introduced itself in this life
 	last   *pb.Report // nil until it has reported
 	seat   *seat      // nil until a plan in force places it
@@ -79,6 +80,7 @@ type volunteer struct {
 	onNoticeUntil  uint64        // a step: see blameLastKeeper
 	suspended      string        // why, while it is
 	revoked        bool
+	wasLeftBehind  bool // see Config
 	sharesComputer bool // with another seat of its stage
 	quarantined    bool // its link cannot meet the deadline
 }
@@ -95,7 +97,15 @@ func (c *commons) volunteer(now time.Time, id uint64) *volunteer {
 }
 
 // everybody lists the volunteers, in no order.
-func (c *Conductor) everybody() []*volunteer { return slices.Collect(maps.Values(c.volunteers)) }
+func (c *commons) everybody() []*volunteer { return slices.Collect(maps.Values(c.volunteers)) }
+
+// inOrder sorts volunteers by ID, so that the same events send the same orders.
+func inOrder(list []*volunteer) []*volunteer {
+	slices.SortFunc(list, func(a, b *volunteer) int { return cmp.Compare(a.id, b.id) })
+	return list
+}
+
+func (v *volunteer) hasStanding() bool { return v.last.GetStanding() != nil }
 
 // hear takes a report, unless a later one has overtaken it.
 func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
@@ -107,7 +117,8 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	}
 	if v.last.GetLife() != report.Life {
 		const livesKept = 8
-		if v.hello = nil; v.last != nil {
+		v.hello = nil
+		if v.last != nil {
 			v.lastWords = append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], &pb.Report{Life: v.last.Life, Number: v.last.Number})
 		}
 	}
@@ -192,7 +203,8 @@ func (v *volunteer) dropped(reason pb.Drop_Reason, format string, args ...any) *
 
 // reminder is the order that repeats whatever the peer's reports show it to lack.
 func (v *volunteer) reminder(now time.Time) *pb.Order {
-	if v.remindedAt = now; v.seat == nil || v.hello == nil {
+	v.remindedAt = now
+	if v.seat == nil || v.hello == nil {
 		return &pb.Order{}
 	}
 	return v.seat.order(now)

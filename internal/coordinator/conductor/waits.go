@@ -3,13 +3,11 @@ package conductor
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
-	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -22,7 +20,7 @@ import (
 func (s *stage) isProduction() bool { return controls.IsProduction(s.settings, s.plan.GetControls()) }
 
 func (s *stage) hasState() bool {
-	return s.last.GetStateful() || slices.ContainsFunc(s.seats, s.hasFile)
+	return s.last.GetStateful() || s.has(s.hasFile)
 }
 
 // couldCarryOn is false in a production run of a peer that has no state to apply the stage's results to. Its disk would save no step.
@@ -33,12 +31,12 @@ func (s *seat) couldCarryOn() bool {
 
 // keepsResults is false if its trainer sends no state, unless an archive copies them. Its peer then has only the latest.
 func (s *seat) keepsResults() bool {
-	return s.last.GetStanding() != nil || s.stage.archives.CountFor(s.stage.tickedAt, s.stage.archived(), nil)
+	return s.hasStanding() || s.stage.archives.CountFor(s.stage.tickedAt, s.stage.archived(), nil)
 }
 
 // mayKeep errs towards yes: a trainer that has been late shows only by its next hand-in that it is back.
 func (s *seat) mayKeep(now time.Time) bool {
-	isAtWork := s.absence(now) == nil && !s.isOutFor(pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_RESTING)
+	isAtWork := s.isThere(now) && !s.isOutFor(pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_RESTING)
 	return s.disk(now) != warrant.NoDisk || isAtWork && s.couldCarryOn()
 }
 
@@ -46,7 +44,8 @@ func (s *seat) mayKeep(now time.Time) bool {
 func (s *stage) awaitMachines(now time.Time) {
 	s.noteSharers()
 	was := s.awaits
-	if s.awaits = ""; !s.started() && s.count((*seat).Known) == 0 {
+	s.awaits = ""
+	if !s.started() && !s.has((*seat).Known) {
 		s.awaits = cmp.Or(s.whyTooFewDisks(now, 0), s.whyUnseconded())
 	}
 	if s.awaits == "" {
@@ -74,7 +73,7 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	computers := s.computersOf(mayKeep)
 	disks := more + len(computers)
 	isStateless := func(seat *seat) bool { return seat.last.GetHasTrainer() && !seat.couldCarryOn() }
-	hasNobody := disks == 0 && s.count(isStateless) == 0 // no hand-in will come, and the stage is given others
+	hasNobody := disks == 0 && !s.has(isStateless) // no hand-in will come, and the stage is given others
 	if !s.isProduction() || hasNobody || disks >= warrant.LeastDisks || s.archives.CountFor(now, s.archived(), computers) {
 		return ""
 	}
@@ -85,10 +84,10 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	if s.hasState() || s.archived().HasStart {
 		cure += ", or start an archive with `swarmweave archive`"
 	}
-	if s.count(isStateless) > 0 {
+	if s.has(isStateless) {
 		cure += fmt.Sprintf(". The stage has a state, and the trainer of %s sends none", s.nameSome(isStateless))
 	}
-	if isCatchingUp := func(seat *seat) bool { return seat.isOutFor(pb.Drop_REASON_CATCHING_UP) }; s.count(isCatchingUp) > 0 {
+	if isCatchingUp := func(seat *seat) bool { return seat.isOutFor(pb.Drop_REASON_CATCHING_UP) }; s.has(isCatchingUp) {
 		cure = fmt.Sprintf("let %s catch up, or %s", s.nameSome(isCatchingUp), cure)
 	}
 	return "a production run keeps each step on two disks, and the stage has no second: " + cure
@@ -118,22 +117,31 @@ func (s *stage) holdsMicrobatches() bool {
 	return s.isProduction() && (waits || s.registrar.AwaitsSecond(s.index))
 }
 
-// skipToHelp aborts a waiting step if the peers that would end the wait have seats only from a later one, and reports whether it did.
-func (s *stage) skipToHelp(now time.Time) bool {
-	next, patience := s.plans.Newest(), keepers.SilentAfter // in which those that it lacks may be back
-	if placement.IsFarBehind(s.step, next.FirstStepIn(s.index)) {
+// hasWaitedForHelp reports whether a round has been held for as long as those that it lacks may need to be back.
+func (s *stage) hasWaitedForHelp(now time.Time) bool {
+	patience := keepers.SilentAfter
+	if s.isFarFromPlan() {
 		patience = max(s.deadline, survey.SeatKeptFor)
 	}
-	if s.awaits == "" || now.Sub(s.waitingSince) < patience || s.started() || controls.Halts(next) {
-		return false
-	}
-	coming := len(those(plans.PeersIn(next, s.index), func(id uint64) bool {
-		seat, v := s.seatOf[id], s.volunteers[id]
-		isSeated := seat != nil && !seat.guest && !seat.rests()
-		return !isSeated && v != nil && v.isPresent(now) && !v.restsUnder(next)
+	return s.awaits != "" && now.Sub(s.waitingSince) >= patience
+}
+
+// isFarFromPlan reports whether the stage would skip many steps to reach the newest plan.
+func (s *stage) isFarFromPlan() bool {
+	return placement.IsFarBehind(s.step, s.plans.Newest().FirstStepIn(s.index))
+}
+
+// isHelpComing reports whether the newest plan brings the stage enough peers for the disks that it needs.
+func (s *stage) isHelpComing(now time.Time) bool {
+	coming := len(those(s.planned(), func(v *volunteer) bool {
+		seat := s.ownSeat(v.id)
+		return (seat == nil || seat.rests()) && v.isPresent(now) && !v.restsUnder(s.plans.Newest())
 	}))
-	if coming > 0 && s.whyTooFewDisks(now, coming) == "" {
-		s.abort(now, fmt.Sprintf("the stage had too few machines, so it skips to step %d, from which it has more", next.FirstStepIn(s.index)))
-	}
-	return s.isDecided()
+	return coming > 0 && s.whyTooFewDisks(now, coming) == ""
+}
+
+// givesWayToHelp reports whether a result that has so long lacked only disks should abort, for a plan that brings more. It waits for as long as a step takes, which its abort wastes.
+func (s *stage) givesWayToHelp(now time.Time, waited time.Duration) bool {
+	isNear := !controls.Halts(s.plans.Newest()) && !s.isFarFromPlan()
+	return isNear && waited > keepers.SilentAfter+max(keepers.SilentAfter, s.period()) && s.whyTooFewDisks(now, 0) != "" && s.isHelpComing(now)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -179,6 +180,28 @@ func TestMembersThatSendNoStateCannotOutrunTheirStagesState(t *testing.T) {
 			s.expectWait("sends none")
 		} else if len(s.outcome.GetMembers()) != 3 {
 			t.Errorf("two of three send a state, and the outcome is %v", s.outcome)
+		}
+	}
+}
+
+func TestARoundThatHasLostItsArchiveIsGivenUpOnceALaterPlanCanDoWithout(t *testing.T) {
+	for name, c := range map[string]struct {
+		newcomers int
+		away      time.Duration
+		isAborted bool
+	}{
+		"a third is coming": {1, scriptedDeadline * 3 / 4, true},
+		"nobody is coming":  {0, scriptedDeadline * 3 / 4, false},
+		"it is soon back":   {1, keepers.SilentAfter, false},
+	} {
+		s := withArchive(inProduction(newScript(t, fastLink, fastLink)))
+		s.play(time.Second, waiting)
+		s.seatNewcomers(c.newcomers)
+		s.spoil = silent
+		s.play(c.away, s.holding)
+		s.spoil = nil
+		if s.play(scriptedDeadline, s.holding); s.outcome == nil || s.hasMember(0) == c.isAborted {
+			t.Errorf("%s: the outcome is %v", name, s.outcome)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 // hasLastDisputed reports whether a peer has differed over this step's result, and has not borne the present one out.
 func (s *seat) hasLastDisputed() bool {
 	if holds, _ := s.Confirms(); s.isMember() {
-		return !holds && s.stage.round.Disagreements() > 0
+		return !holds && s.HasDisagreed()
 	}
 	return s.Disputes() >= mostDisputes
 }
@@ -51,11 +51,11 @@ func (s *seat) ownDisk(now time.Time) warrant.Disk {
 	isNamed := s.hasKept() || (s.attends() && s.progress.GetOnDisk())
 	isSlow := s.download.lagging && !s.holds()
 	switch {
-	case s.guest || !s.receives() || s.isLost(now) || !s.couldCarryOn():
+	case !s.receives() || s.isLost(now) || !s.couldCarryOn():
 		return warrant.NoDisk
 	case isNamed && !s.IsQuiet(now) && s.last.GetProgress().GetOnDisk():
 		return warrant.Synced
-	case s.progress.GetDiskFailed() || s.unsynced || s.download.givenUp:
+	case s.progress.GetDiskFailed() || s.isUnsynced() || s.trickles(now):
 		return warrant.NoDisk
 	case isNamed || !isSlow:
 		return warrant.Awaited
@@ -63,6 +63,16 @@ func (s *seat) ownDisk(now time.Time) warrant.Disk {
 		return warrant.Slow
 	}
 	return warrant.NoDisk
+}
+
+// isUnsynced reports whether the commit has stopped waiting for its disk.
+func (s *seat) isUnsynced() bool { return s.unsynced || s.download.givenUp }
+
+// trickles reports whether a peer has had until the deadline, and its uplink is too slow even to ask for the result or to confirm it.
+// No download of its shows that, as those are timed only while it is heard and follows the schedule.
+func (s *seat) trickles(now time.Time) bool {
+	isStuck := s.falter.outlastsHiccup() || (!s.holds() && (s.hasFaltered || s.isOutFor(pb.Drop_REASON_TOO_SLOW) && s.progress == nil))
+	return isStuck && s.stage.round.IsTimed() && s.stage.onClock(now) > s.stage.deadline
 }
 
 // onClock is elapsed, but stands still while a verdict waits.
@@ -73,13 +83,11 @@ func (s *stage) onClock(now time.Time) time.Duration {
 	return s.elapsed(now)
 }
 
-// hasWaitedOut reports whether a result has had its time to answer an objection: until the deadline, or longer if it was made late.
-func (s *stage) hasWaitedOut(now time.Time, objection *warrant.Objection) bool {
-	if s.objected != objection.Why {
-		s.objected, s.objectedAt = objection.Why, now
-	}
+// hasWaitedOut reports whether a result has had its time to answer an objection: until the deadline, or longer if it was made late,
+// or less if a later step will not have that want.
+func (s *stage) hasWaitedOut(now time.Time) bool {
 	waited := now.Sub(latest(s.objectedAt, s.ripeAt, s.reprievedAt))
-	return s.elapsed(now) > s.deadline && waited > max(s.deadline/2, commit.SilentAfter+commit.QuietAfter)
+	return s.isPastDeadline(now) && waited > max(s.deadline/2, commit.SilentAfter+commit.QuietAfter) || s.givesWayToHelp(now, waited)
 }
 
 // reconsider asks again about the commits that have yet to leave for the ledger: those that are about to, and those that wait
@@ -91,7 +99,8 @@ func (c *Conductor) reconsider(now time.Time) {
 			continue
 		}
 		if objection := warrant.Check(s.evidence(now, s.verdict)); objection != nil {
-			if s.withdraw(now, objection.Why); objection.IsFinal {
+			s.withdraw(now, objection.Why)
+			if objection.IsFinal {
 				s.abort(now, objection.Why)
 			}
 		}
@@ -105,7 +114,7 @@ func (s *stage) withdraw(now time.Time, why string) {
 	s.share(func(all *shared) {
 		all.out.Receipts = slices.DeleteFunc(all.out.Receipts, func(r *pb.Receipt) bool { return r == s.verdict })
 	})
-	s.verdict = nil
+	s.phase, s.verdict = working, nil
 	s.round.Reopen(now, s.took)
 	s.reprieve(now)
 	for _, seat := range s.peers {

@@ -53,7 +53,8 @@ func (c *Conductor) instruct(now time.Time) {
 	ids = slices.Compact(ids)
 	outlines := each(c.passages, (*passage).outline)
 	isAllNew, isDue := !slices.Equal(outlines, c.outlines), now.Sub(c.madeAt) >= heartbeatEvery
-	if c.outlines = outlines; isAllNew || isDue {
+	c.outlines = outlines
+	if isAllNew || isDue {
 		c.madeAt = now
 		c.updateWays(now, ids)
 		for _, v := range c.volunteers {

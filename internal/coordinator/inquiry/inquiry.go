@@ -54,7 +54,8 @@ const (
 // Hear keeps the suspects that can have spoilt an attempt. Every other owner is benched first, and then all that are left.
 func (c *Court) Hear(d Dispute) Finding {
 	if !c.isOpen {
-		if c.inquiry = (inquiry{isOpen: true, step: d.Step}); !d.Repeated {
+		c.inquiry = (inquiry{isOpen: true, step: d.Step})
+		if !d.Repeated {
 			return Nothing
 		}
 	}
@@ -64,7 +65,8 @@ func (c *Court) Hear(d Dispute) Finding {
 	}
 	owners := without(c.suspectsAmong(d.Owners), alone)
 	if len(owners) == 0 {
-		if c.culprits, c.inquiry = append(c.culprits, d.Disputers...), (inquiry{}); len(alone) > 0 {
+		c.culprits, c.inquiry = append(c.culprits, d.Disputers...), (inquiry{})
+		if len(alone) > 0 {
 			return Convicted
 		}
 		return Nothing
@@ -73,7 +75,8 @@ func (c *Court) Hear(d Dispute) Finding {
 	if len(suspects) != len(c.suspects) {
 		c.step = d.Step
 	}
-	if c.benched = suspects; !c.narrowed {
+	c.benched = suspects
+	if !c.narrowed {
 		c.benched = everyOther(owners)
 	} else if len(without(d.Able, suspects)) == 0 {
 		c.benched = owners

@@ -48,7 +48,8 @@ func (c Conduct) After(showing Showing) Conduct {
 	case c.Left > 0:
 		c.Left--
 	case c.Sentence > 0:
-		if c.soundFor++; c.soundFor == longest {
+		c.soundFor++
+		if c.soundFor == longest {
 			c.Sentence, c.soundFor = c.Sentence/2, 0
 		}
 	}

@@ -89,7 +89,8 @@ func (p *Pursuit) Receive(traffic *pb.Traffic) {
 // Complete adds to a lag what the peer's fetches have shown.
 func (p *Pursuit) Complete(lag *checkpoint.Lag) {
 	lag.MayPause = lag.MayPause && p.respites.vain < mostVainRespites
-	if lag.Attempts = p.attempts; lag.StateBytes > 0 {
+	lag.Attempts = p.attempts
+	if lag.StateBytes > 0 {
 		lag.Got = p.fetch.Got()
 	}
 }

@@ -75,7 +75,8 @@ func (p *Pursuit) followRespite(now time.Time, s Sight) {
 	} else if all := open.creditedBytes + open.receivedBytes; open.receivedBytes > s.Lag.ResultBytes/8 && all <= 2*s.Lag.Bytes {
 		open.gainedAt, open.receivedBytes, open.creditedBytes = now, 0, all
 	}
-	switch open.lackingBytes = s.Lag.Bytes; {
+	open.lackingBytes = s.Lag.Bytes
+	switch {
 	case s.Silent:
 	case s.Lag.Bytes == 0:
 		p.attempts, r.vain = checkpoint.Attempts{}, r.vain+1 // unless it now becomes a member

@@ -74,7 +74,8 @@ func (r *Relay) OpenDetours(peers []Peer, stages int) {
 		slices.SortFunc(relayed, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.worth(), a.worth()), cmp.Compare(a.ID, b.ID)) })
 	}
 	for _, p := range relayed {
-		if p.set(places > 0 && p.Willing); p.Open {
+		p.set(places > 0 && p.Willing)
+		if p.Open {
 			places--
 		}
 	}

@@ -19,7 +19,8 @@ type Directions struct {
 // Seek adds the way to a holder. One that nothing can dial, and that has no relay, is told in its own directions to dial
 // the seeker or the seeker's relay. The seeker is nil if it has no seat, and is then not called.
 func (d *Directions) Seek(seeker, holder *pb.Source_Holder, holders *Directions) {
-	if d.Ways = append(d.Ways, holder); holder.Address != "" || holder.Relay != nil {
+	d.Ways = append(d.Ways, holder)
+	if holder.Address != "" || holder.Relay != nil {
 		return
 	}
 	holder.Relay = seeker.GetRelay()

@@ -109,7 +109,8 @@ func copyUntilCrash(to io.Writer, from io.Reader) (report string) {
 			rest, _ := io.ReadAll(lines) // An error ends it too.
 			return line + string(rest)
 		}
-		if _, _ = io.WriteString(to, line); err != nil { // A log that cannot be written must not hold the worker up.
+		_, _ = io.WriteString(to, line)
+		if err != nil { // A log that cannot be written must not hold the worker up.
 			return ""
 		}
 	}

@@ -38,7 +38,8 @@ func (f *form) steadied(now time.Time, latest figures) figures {
 	if now.Sub(f.notedAt) >= routineEvery {
 		f.older, f.old, f.notedAt = f.old, latest, now
 	}
-	if latest.speed = max(latest.speed, f.older.speed); f.older.measured {
+	latest.speed = max(latest.speed, f.older.speed)
+	if f.older.measured {
 		latest.up, latest.down = max(latest.up, f.older.up), max(latest.down, f.older.down)
 	}
 	settle := func(shown, latest float64) float64 {

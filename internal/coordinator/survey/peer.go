@@ -37,6 +37,7 @@ func (p Peer) isIdle() bool { return p.Report.GetWork().GetIdle() }
 
 // placed is the peer in the planner's terms.
 func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placement.Peer {
+	isBehind := p.Pursued != nil || (run.Pipelined && p.isBoundElsewhere(run.Plans))
 	return placement.Peer{
 		ID: p.ID, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !p.hasMetLimit(links), Hazard: p.Hazard,
 		Reachable: p.Reachable, Aggregates: p.Aggregates, OffWork: p.OffWork, Silent: p.Silent,
@@ -45,8 +46,8 @@ func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placemen
 		Contributes: !p.Weightless && !p.OffWork,
 		Paused:      p.OffWork && (p.Report.GetHasTrainer() || p.hasState()),
 		Finishing:   p.Report.GetStanding().GetFinishing(),
-		Behind:      p.Pursued != nil || (run.Pipelined && p.isBoundElsewhere(run.Plans)),
-		JustMoved:   p.wouldFetchTwice() || checkpoint.HasJustMoved(p.Report.GetStanding()),
+		Behind:      isBehind,
+		JustMoved:   (run.Pipelined && run.Begun && isBehind) || p.wouldFetchTwice() || checkpoint.HasJustMoved(p.Report.GetStanding()),
 	}
 }
 

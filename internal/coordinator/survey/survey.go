@@ -16,8 +16,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
+// Even a gigabit line needs 8 s for so many bytes of states, and after 5 s a step that waits for the archive may be skipped.
+const slowCopyBytes = 1e9
+
 // A Survey is the swarm at one moment, as the planner needs it. It shares nothing with its inputs,
-// so Place, which is slow, can run beside the conductor.
+// so Place, which is slow, can run beside the conductor. A surveyor's are placed one at a time.
 type Survey struct {
 	// Present are the peers to describe.
 	Present []uint64
@@ -33,6 +36,8 @@ type Survey struct {
 	trial     bool
 	tidies    bool // it makes a plan even if that only drops the departed
 	random    bool
+	searched  *lastSearch // the surveyor's, which only Place uses
+	takenAt   time.Time
 
 	// These are what Place has found. Only a pipeline has a prediction.
 	Placed placement.Plan
@@ -55,8 +60,10 @@ type Swarm struct {
 func (s *Surveyor) Describe(now time.Time, survey *Survey, run Run, swarm Swarm) {
 	assert.That(len(swarm.Peers) == len(survey.Present), "all who are present are described")
 	survey.work, survey.previous = swarm.Work, plans.Placement(run.Plans.Newest())
+	survey.searched, survey.takenAt = &s.searched, now
 	survey.priceMoves(swarm.Peers)
 	survey.work.NobodyRests = !swarm.CountsOnArchive && slices.ContainsFunc(swarm.Peers, Peer.hasState)
+	survey.work.NeedsThrees = swarm.CountsOnArchive && run.Stages[0].Last == nil && survey.work.StateBytes*float64(len(run.Stages)) > slowCopyBytes
 	survey.previous.Idled = swarm.Resting
 	survey.start, survey.swarm = survey.previous, placement.Swarm{Holders: swarm.Holders, Ports: map[int]placement.Port{}}
 	for _, p := range swarm.Peers {
@@ -163,7 +170,8 @@ func (s *Survey) findWorkers(peers []Peer) {
 	// An idle trainer speaks for one step, which cannot end while a stage has nobody. So it counts if just that is lacking.
 	needsIdlers := len(atWork) >= s.work.Stages && len(slices.DeleteFunc(atWork, Peer.isIdle)) < s.work.Stages
 	for i, p := range peers {
-		s.swarm.Peers[i].Contributes = (needsIdlers || !p.isIdle()) && !p.OffWork && !slices.Contains(s.missing, p.ID)
+		s.swarm.Peers[i].Missing = slices.Contains(s.missing, p.ID)
+		s.swarm.Peers[i].Contributes = (needsIdlers || !p.isIdle()) && !p.OffWork && !s.swarm.Peers[i].Missing
 	}
 }
 
@@ -204,7 +212,8 @@ func (s *Survey) summon(stage int, tie []*pb.Volunteer) {
 		if !isParty && !isFirstNewcomer {
 			continue
 		}
-		if s.swarm.Peers[i].JustMoved, hasNewcomer = true, hasNewcomer || !isPlaced; !isPlaced || was != stage {
+		s.swarm.Peers[i].JustMoved, hasNewcomer = true, hasNewcomer || !isPlaced
+		if !isPlaced || was != stage {
 			s.start = s.start.With(peer.ID, stage)
 		}
 	}
@@ -231,7 +240,7 @@ func (s *Survey) search() (placement.Plan, error) {
 	if s.random {
 		return placement.Random(s.swarm, s.work, 1)
 	}
-	plan, err := placement.Replan(s.start, s.swarm, s.work, 1)
+	plan, err := s.replan()
 	if err != nil || s.work.Microbatches == 0 {
 		return plan, err
 	}

@@ -19,6 +19,13 @@ func TestAPeerCountsAsJustMovedBeforeItSaysThatItHasItsNewState(t *testing.T) {
 	}
 }
 
+func TestAPipelinesJoinerStaysWhileItFetchesItsFirstState(t *testing.T) {
+	joiner := Peer{Pursued: &pb.Position{Step: 9}}
+	if placed := joiner.placed(figures{}, estimator.New(time.Time{}), Run{Pipelined: true, Begun: true}); !placed.JustMoved {
+		t.Errorf("the planner is shown %+v", placed)
+	}
+}
+
 func TestASiteThatSplitsLeavesItsNameWithMostOfItsPeers(t *testing.T) {
 	const first, forgotten = 5 << 33, 4
 	s := Survey{swarm: placement.Swarm{Peers: []placement.Peer{{ID: first}, {ID: 2, Site: 1}, {ID: 3, Site: 1}, {ID: forgotten, Site: 1}}}}

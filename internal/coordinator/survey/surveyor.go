@@ -35,6 +35,7 @@ type Surveyor struct {
 	trials                int  // plans made from rehearsals, before the first step
 	settled               bool // the rehearsed plan is the one to start with
 
+	searched  lastSearch
 	forms     map[uint64]form
 	landmarks map[uint64]int       // how many a peer's site was inferred from
 	paidAt    map[uint64]time.Time // when a peer will have its whole allowance of placings back
@@ -53,6 +54,8 @@ type Run struct {
 	LedSince  time.Time
 	Begun     bool // somebody has handed in
 	Pipelined bool
+	// HasOffWork says that some peer's trainer has long taken no part.
+	HasOffWork bool
 	// RehearsesOnce says that it begins with the first plan that is made from measurements.
 	RehearsesOnce bool
 }
@@ -72,14 +75,15 @@ type Stage struct {
 
 // An Answer is one peer's to the roll call.
 type Answer struct {
-	ID        uint64
-	Present   bool // it has introduced itself, and does not count as gone
-	Unheard   time.Duration
-	Barred    bool // revoked or suspended
-	Leaving   bool
-	Missed    bool // a step has committed without it
-	Pipes     bool // it has a part in a pipeline's steps
-	Landmarks int  // how many it has timed
+	ID           uint64
+	Present      bool // it has introduced itself, and does not count as gone
+	Unheard      time.Duration
+	Barred       bool // revoked or suspended
+	Leaving      bool
+	IsLeftBehind bool // it is of a restored plan, and has not been heard since
+	Missed       bool // a step has committed without it
+	Pipes        bool // it has a part in a pipeline's steps
+	Landmarks    int  // how many it has timed
 }
 
 // NoteWorkers calls for a survey, as a peer has gone off work or could be put to it.
@@ -121,6 +125,7 @@ func (s *Surveyor) Begin(now time.Time, run Run, answers []Answer) *Survey {
 			return nil
 		}
 		survey.trial = true
+	case s.workersChanged && run.HasOffWork: // the first step waits for ever for a stage without trainers
 	case !roll.hasSighted: // a newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site
 		return nil
 	}

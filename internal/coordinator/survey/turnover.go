@@ -38,7 +38,7 @@ func (s *Surveyor) callRoll(now time.Time, book *plans.Book, answers []Answer) (
 				continue
 			}
 			r.arrivals++
-		case a.Barred || a.Unheard >= SeatKeptFor:
+		case a.Barred || a.IsLeftBehind || a.Unheard >= SeatKeptFor:
 			r.departures, r.hasBarred = r.departures+1, r.hasBarred || a.Barred
 			continue
 		case a.Leaving: // its seat must not keep a newcomer from its stage, but one receipt should say that it left

@@ -18,7 +18,7 @@ const (
 	folder  = "benchmarks"
 	preface = `# Benchmarks
 
-` + "`scripts/benchmarks SCENARIOS`" + ` reruns these and redraws this page. It runs the last release
+` + "`scripts/benchmarks/averaging`" + ` reruns these and redraws this page. It runs the last release
 and the present code in turn, as real processes on [an emulated network](../docs/lab.md), and shows every run.
 
 The *wait* lasts from a stage's first hand-in until its last peer holds the committed average. The *ratio* is the wait

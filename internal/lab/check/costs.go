@@ -47,6 +47,7 @@ func (r *run) machines() []Machine {
 		samples[e.Name]++
 		m.Cores, m.Packets, m.LatePackets = e.Cores, m.Packets+e.Packets, m.LatePackets+e.LatePackets
 		m.MeanCPUPercent += (e.CPUPercent - m.MeanCPUPercent) / samples[e.Name]
+		m.StolenPercent += (e.StolenPercent - m.StolenPercent) / samples[e.Name]
 		m.PeakCPUPercent = max(m.PeakCPUPercent, e.CPUPercent)
 	}
 	return machines

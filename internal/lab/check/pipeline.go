@@ -104,7 +104,7 @@ func (r *round) checkMicrobatches() {
 			r.violate(MixedPlans, "%s is counted under plan %d, with microbatches of plans %v and stages %v",
 				m.Name, r.receipt.Plan, work.Passes.Plans, work.Passes.Stages)
 		}
-		if base := work.Passes.Base; base != nil && *base != r.base() {
+		if base := work.Passes.Base; base != nil && *base != r.base() && *base != r.step-1 { // the true weights serve too
 			r.violate(WrongMicrobatch, "%s is counted with a gradient of the state after step %d, not %d", m.Name, *base, r.base())
 		}
 		for _, microbatch := range work.Passes.Backward {

@@ -146,6 +146,7 @@ type Machine struct {
 	Cores          int     `json:"cores"`
 	MeanCPUPercent float64 `json:"mean_cpu_percent"`
 	PeakCPUPercent float64 `json:"peak_cpu_percent"`
+	StolenPercent  float64 `json:"stolen_percent,omitempty"`
 	Packets        uint64  `json:"packets"`
 	LatePackets    uint64  `json:"late_packets"`
 }

@@ -46,6 +46,9 @@ func (r *Report) Table() string {
 	for _, m := range r.Summary.Machines {
 		fmt.Fprintf(&text, "%s: %.0f%% of %d cores busy, %.0f%% at peak; %d of %d packets late\n",
 			cmp.Or(m.Name, "machine"), m.MeanCPUPercent, m.Cores, m.PeakCPUPercent, m.LatePackets, m.Packets)
+		if m.StolenPercent >= 1 {
+			fmt.Fprintf(&text, "  its host withheld %.0f%% of its cores, which delays the peers even where packets are on time\n", m.StolenPercent)
+		}
 	}
 	text.WriteString(costLines(r.Costs))
 	if r.Overloaded {

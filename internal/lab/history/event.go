@@ -72,7 +72,7 @@ const (
 	// Competed has the Bytes that the flow of the fault FaultID got through the link of Name in the last ForS.
 	// It was Contested if that host moved bulk data the same way meanwhile.
 	Competed Kind = "competed"
-	// Load is what the machine Name did since its last Load: Packets, LatePackets, Cores, CPUPercent.
+	// Load is what the machine Name did since its last Load: Packets, LatePackets, Cores, CPUPercent, StolenPercent.
 	Load Kind = "load"
 	// Used is the Usage of the peer Name during Step, or in a long pause before it.
 	Used Kind = "used"
@@ -142,7 +142,9 @@ type Event struct {
 	Cores         int    `json:"cores,omitempty"`
 	// CPUPercent is of the whole machine: 100 is every core busy.
 	CPUPercent float64 `json:"cpu_percent,omitempty"`
-	Usage      *Usage  `json:"usage,omitempty"`
+	// StolenPercent is the part of that in which a virtual machine's host withheld its cores.
+	StolenPercent float64 `json:"stolen_percent,omitempty"`
+	Usage         *Usage  `json:"usage,omitempty"`
 
 	Placement *trainer.Plan `json:"placement,omitempty"`
 	Files     *Files        `json:"files,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
@@ -160,19 +161,31 @@ func (in Inputs) Write(path string, step uint64, v Vector, poison float32) error
 	if err != nil {
 		return err
 	}
-	data, block := blocks.Get().(*[BlockBytes]byte), new(Block)
-	defer blocks.Put(data)
-
+	// A step waits for this, and a true gradient takes one core over a second, where a GPU's takes a third of one.
+	const mostWriters, valuesEach = 4, 16 << 20
+	var writing errgroup.Group
+	writers := min(mostWriters, 1+in.values/valuesEach)
 	err = file.Truncate(int64(4 * in.values))
-	for first := uint64(0); first < in.values && err == nil; first += BlockValues {
-		part := data[:4*min(BlockValues, in.values-first)]
-		in.Seek(block, step, first)
-		block.Fill(part, v)
-		_, err = file.Write(part)
+	for writer := range writers {
+		writing.Go(func() error { return in.writeEvery(file, writer, writers, step, v) })
 	}
+	err = errors.Join(err, writing.Wait())
 	if poison != 0 && err == nil {
 		value := binary.LittleEndian.AppendUint32(nil, math.Float32bits(poison))
 		_, err = file.WriteAt(value, int64(4*(v.Seed%in.values)))
 	}
 	return errors.Join(err, file.Close())
+}
+
+// writeEvery writes one block in so many, from a first one on.
+func (in Inputs) writeEvery(file *os.File, from, every, step uint64, v Vector) (err error) {
+	data, block := blocks.Get().(*[BlockBytes]byte), new(Block)
+	defer blocks.Put(data)
+	for first := from * BlockValues; first < in.values && err == nil; first += every * BlockValues {
+		part := data[:4*min(BlockValues, in.values-first)]
+		in.Seek(block, step, first)
+		block.Fill(part, v)
+		_, err = file.WriteAt(part, int64(4*first))
+	}
+	return err
 }

@@ -10,7 +10,7 @@ import (
 // advise takes 50 MB, which is 40 s at 10 Mbit/s.
 func advise(t *testing.T, targetS float64, links ...string) *Advice {
 	t.Helper()
-	s := must(Sketch(links))
+	s := must(Sketch(links, 0, 0))
 	s.Work.VectorMB = 50
 	if err := s.Validate(); err != nil {
 		t.Fatal(err)
@@ -49,7 +49,7 @@ func TestAdviceSaysWhatCannotBeDone(t *testing.T) {
 
 func TestASketchRefusesWhatItCannotRead(t *testing.T) {
 	if slices.ContainsFunc([]string{"", "4", "x10", "4x10/", "4x-1"}, func(links string) bool {
-		_, err := Sketch([]string{links})
+		_, err := Sketch([]string{links}, 0, 0)
 		return err == nil
 	}) {
 		t.Error("one was taken")

@@ -56,20 +56,63 @@ func ReadModel(given string) (Model, error) {
 // codecBits are the mean of both ways, on a real model's activations.
 var codecBits = map[string]float64{"float32": 32, "bfloat16": 16, "int8": 8, "compact": 4.3}
 
-// Train sets the work of training the model in float32 with AdamW, in equal stages and with one sequence in each microbatch.
-func (m Model) Train(w *scenario.Work, sequence, batch Count, codec string) error {
-	const statesPerVector = 3
-	stages, tokens := float64(w.Stages), math.Round(float64(sequence))
-	if stages < 1 || stages > m.Layers {
-		return fmt.Errorf("a model of %g layers cannot have %d stages: give --stages from 1 to that", m.Layers, w.Stages)
+// Training is how a model is trained: in float32, in equal stages, and with one sequence in each microbatch.
+type Training struct {
+	Stages          int
+	Sequence, Batch Count
+	Codec           string
+	Overlap         bool
+	// Shorter is the parameters for each value that is averaged. With 1, the optimizer is AdamW.
+	Shorter float64
+	// Boundary is the values for a token that cross between stages, or 0 for the model's width.
+	Boundary Count
+}
+
+// Train sets the work of training the model.
+func (m Model) Train(w *scenario.Work, t Training) error {
+	const tokenBits = 16 // as the mean of both ways: a narrow boundary has them beside its values
+	stages, tokens := float64(t.Stages), math.Round(float64(t.Sequence))
+	switch {
+	case stages < 1 || stages > m.Layers:
+		return fmt.Errorf("a model of %g layers cannot have %d stages: give --stages from 1 to that", m.Layers, t.Stages)
+	case t.Batch < t.Sequence:
+		return fmt.Errorf("a batch of %g tokens is less than one sequence of %g: give --batch in tokens", t.Batch, t.Sequence)
+	case t.Shorter != 1 && !(t.Shorter >= 2 && t.Shorter <= m.Width):
+		return fmt.Errorf("--shorter is %g: give 1 for whole vectors, or from 2 to the model's width of %g", t.Shorter, m.Width)
+	case float64(t.Boundary) > m.Width:
+		return fmt.Errorf("--boundary is %g: give at most the model's width of %g", t.Boundary, m.Width)
 	}
-	if batch < sequence {
-		return fmt.Errorf("a batch of %g tokens is less than one sequence of %g: give --batch in tokens", batch, sequence)
+	weightsMB, stateCopies, crossingBits := m.weightsMB(t), 3.0, m.Width*codecBits[t.Codec]
+	if t.Shorter > 1 {
+		stateCopies = 1 + 1/t.Shorter // the weights and the bases
+	}
+	if t.Boundary > 0 {
+		crossingBits = float64(t.Boundary)*codecBits[t.Codec] + tokenBits
 	}
 	flopPerToken := 6*m.Parameters + 6*m.Layers*tokens*m.Width // with causal attention
-	w.VectorMB = vector.ValueBytes * m.Parameters / stages / bytesPerMB
-	w.StateMB, w.ComputeS = statesPerVector*w.VectorMB, tokens*flopPerToken/stages/(UsualTFLOPS*1e12)
-	w.Microbatches, w.MicrobatchTokens = int(math.Round(float64(batch)/tokens)), int(tokens)
-	w.ActivationValues, w.ActivationMB = 0, tokens*m.Width*codecBits[codec]/8/bytesPerMB
+	w.Stages, w.Overlap, w.VectorMB, w.StateMB = t.Stages, t.Overlap, weightsMB/t.Shorter, stateCopies*weightsMB
+	w.ComputeS = tokens * flopPerToken / stages / (UsualTFLOPS * 1e12)
+	w.Microbatches, w.MicrobatchTokens = int(math.Round(float64(t.Batch)/tokens)), int(tokens)
+	w.ActivationValues, w.ActivationMB = 0, tokens*crossingBits/8/bytesPerMB
 	return nil
+}
+
+func (m Model) weightsMB(t Training) float64 {
+	return vector.ValueBytes * m.Parameters / float64(t.Stages) / bytesPerMB
+}
+
+// MemoryGB is about what a stage takes of a GPU, with the graph of one microbatch.
+func (m Model) MemoryGB(t Training) float64 {
+	const (
+		fixedGB    = 1.5 // the driver's context, and the logits
+		graphBytes = 40  // for each of a layer's outputs, in 16 bits
+	)
+	copies := 5.0 // the weights, the gradient, AdamW's two, and one in an update
+	if t.Shorter > 1 {
+		copies += 2 // residuals and covariances take four in AdamW's place
+	}
+	if t.Overlap {
+		copies += 3
+	}
+	return fixedGB + copies*m.weightsMB(t)/1e3 + graphBytes*float64(t.Sequence)*m.Width*m.Layers/float64(t.Stages)/1e9
 }

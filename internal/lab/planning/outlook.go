@@ -30,6 +30,8 @@ type Kind struct {
 	DownMbit float64 `json:"down_mbit"`
 	Peers    int     `json:"peers"`
 	Resting  int     `json:"resting"`
+	// Working are those that get microbatches.
+	Working int `json:"working"`
 	// Work is their share of all microbatches.
 	Work float64 `json:"work"`
 	// UpGB and DownGB are a month's vectors and activations, for the mean one that does not rest.
@@ -47,10 +49,14 @@ type Remedy struct {
 func (p *Problem) Foresee(r *Report, tokens Count) {
 	plan := p.planOf(r.Stages, r.Idled)
 	o := &Outlook{Kinds: p.kinds(plan, r.Prediction), Remedies: p.remedies(plan, r.Prediction.StepS)}
-	if o.TokensPerS = float64(p.asked.Microbatches*p.asked.MicrobatchTokens) / r.Prediction.StepS; o.TokensPerS > 0 {
+	if o.TokensPerS = p.stepTokens() / r.Prediction.StepS; o.TokensPerS > 0 {
 		o.Tokens, o.Days = float64(tokens), float64(tokens)/o.TokensPerS/dayS
 	}
 	r.Outlook = o
+}
+
+func (p *Problem) stepTokens() float64 {
+	return float64(p.asked.Microbatches * p.asked.MicrobatchTokens)
 }
 
 func (p *Problem) kinds(plan placement.Plan, predicted placement.Prediction) (kinds []Kind) {
@@ -60,6 +66,9 @@ func (p *Problem) kinds(plan placement.Plan, predicted placement.Prediction) (ki
 		k := byLink[link]
 		if k.Peers++; plan.Idles(peer.ID) {
 			k.Resting++
+		}
+		if burden.Share > 0 {
+			k.Working++
 		}
 		k.Work, k.UpGB, k.DownGB = k.Work+burden.Share/float64(p.Work.Stages), k.UpGB+burden.UpBytes/1e9, k.DownGB+burden.DownBytes/1e9
 		byLink[link] = k

@@ -39,9 +39,9 @@ func TestAConfigGivesItsModelsSize(t *testing.T) {
 }
 
 func TestTheOutlookAddsUp(t *testing.T) {
-	s := must(Sketch([]string{"20x10/100:nat", "12x400@80"}))
-	s.Work.Stages, s.Work.Noise = 4, 0.05
-	if err := must(ReadModel("1.3b")).Train(&s.Work, 2048, 1<<20, "float32"); err != nil {
+	s := must(Sketch([]string{"20x10/100:nat", "12x400@80"}, 0, 0))
+	s.Work.Noise = 0.05
+	if err := must(ReadModel("1.3b")).Train(&s.Work, Training{Stages: 4, Sequence: 2048, Batch: 1 << 20, Codec: "float32", Shorter: 1}); err != nil {
 		t.Fatal(err)
 	}
 	p := must(NewProblem(s, nil))

@@ -21,7 +21,7 @@ func newModel(ctx context.Context, graphs *int) *stageModel {
 
 func (m *stageModel) passes(event string, microbatches ...uint64) {
 	for _, microbatch := range microbatches {
-		m.pass(event, trainer.Task{Microbatch: microbatch}, nil)
+		m.pass(event, trainer.Task{Output: func(bytes int) []byte { return make([]byte, bytes) }, Microbatch: microbatch}, nil)
 	}
 }
 

@@ -16,11 +16,11 @@ import (
 type meter struct {
 	rig *Rig
 
-	mu            sync.Mutex
-	usages        map[int]wan.Usage
-	lateness      wan.Lateness
-	busyS, totalS float64
-	readings      map[*process]reading
+	mu       sync.Mutex
+	usages   map[int]wan.Usage
+	lateness wan.Lateness
+	used     processorTime
+	readings map[*process]reading
 }
 
 func (m *meter) reset(step uint64) {
@@ -32,7 +32,7 @@ func (m *meter) reset(step uint64) {
 		m.usages[p.host] = m.rig.network.Usage(p.host)
 	}
 	m.lateness = m.rig.network.Lateness()
-	m.busyS, m.totalS, _ = processorTime()
+	m.used = readProcessorTime()
 }
 
 func (m *meter) tally(step uint64) {
@@ -49,25 +49,31 @@ func (m *meter) tally(step uint64) {
 		}
 	}
 	lateness := r.network.Lateness()
-	busyS, totalS, cores := processorTime()
+	used := readProcessorTime()
+	totalS := cmp.Or(used.totalS-m.used.totalS, 1)
 	r.tell(history.Event{
 		Kind: history.Load, Name: fmt.Sprint("machine-", r.Machine), Step: step,
 		Packets: lateness.Packets - m.lateness.Packets, LatePackets: lateness.Late - m.lateness.Late,
-		Cores: cores, CPUPercent: 100 * (busyS - m.busyS) / cmp.Or(totalS-m.totalS, 1),
+		Cores: used.cores, CPUPercent: 100 * (used.busyS - m.used.busyS) / totalS, StolenPercent: 100 * (used.stolenS - m.used.stolenS) / totalS,
 	})
 }
 
 // processorTime sums over all cores since boot. It is 0 where there is no /proc.
-func processorTime() (busyS, totalS float64, cores int) {
+type processorTime struct {
+	busyS, stolenS, totalS float64
+	cores                  int
+}
+
+func readProcessorTime() processorTime {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0, runtime.NumCPU()
+		return processorTime{cores: runtime.NumCPU()}
 	}
 	stat, err := proc.Stat()
 	if err != nil {
-		return 0, 0, runtime.NumCPU()
+		return processorTime{cores: runtime.NumCPU()}
 	}
 	cpu := stat.CPUTotal
-	busyS = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	return busyS, busyS + cpu.Idle + cpu.Iowait, len(stat.CPU)
+	busyS := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	return processorTime{busyS, cpu.Steal, busyS + cpu.Idle + cpu.Iowait, len(stat.CPU)}
 }

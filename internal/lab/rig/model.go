@@ -30,6 +30,8 @@ type model struct {
 	diverged  bool
 	// retakes counts the gradients that were computed for a stage which the peer had left.
 	retakes atomic.Int64
+	// isAsking holds while it waits to be told what to do with its state.
+	isAsking atomic.Bool
 }
 
 // history goes with each request that names the state.
@@ -104,7 +106,9 @@ func (t *trainee) finish() {
 func (t *trainee) follow(ask func(trainer.Client, context.Context) (trainer.Reply, error)) (trainer.Reply, error) {
 	client := t.client
 	client.State, client.History = t.model.at, t.model.history()
+	t.model.isAsking.Store(true)
 	reply, err := ask(client, t.ctx)
+	t.model.isAsking.Store(false)
 	switch {
 	case err != nil:
 	case reply.Current:

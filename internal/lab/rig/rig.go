@@ -185,7 +185,7 @@ func (r *Rig) prepare(step uint64) error {
 	return nil
 }
 
-// finish waits a deadline at most, and not for trainers that a lasting fault keeps from their answers.
+// finish waits a deadline at most, and not for trainers that rest, or that a lasting fault keeps from their answers.
 func (r *Rig) finish(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, scenario.Seconds(r.Scenario.Work.DeadlineS))
 	defer cancel()
@@ -193,10 +193,7 @@ func (r *Rig) finish(ctx context.Context) {
 	trainees, strikes := r.trainees(), r.inForce()
 	for _, t := range trainees {
 		if strikes.Sound(t.host) {
-			select {
-			case <-t.done:
-			case <-ctx.Done():
-			}
+			t.awaitEnd(ctx)
 		}
 	}
 	for _, t := range trainees {

@@ -47,7 +47,7 @@ func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte 
 	if backward {
 		in, out = out, in
 	}
-	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
+	m.output = task.Output(m.sizeBytes(out))
 	input, draw := m.cutDraw(input)
 	if m.lost[task.Microbatch] = backward && m.lost[task.Microbatch] || m.refuses(task, input); m.lost[task.Microbatch] {
 		m.giveUp(task, input)

@@ -95,6 +95,27 @@ func (t *trainee) run() {
 	}
 }
 
+// awaitEnd also returns once the trainee only waits to be woken, which nothing will do after the last round.
+func (t *trainee) awaitEnd(ctx context.Context) {
+	for !t.waitsToBeWoken(ctx) {
+		select {
+		case <-t.done:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+func (t *trainee) waitsToBeWoken(ctx context.Context) bool {
+	if !t.model.isAsking.Load() {
+		return false
+	}
+	status := t.look(ctx)
+	return status != nil && status.Idled != ""
+}
+
 // look asks for the peer's status, and remembers it for the record. It returns nil if the peer does not answer.
 func (t *trainee) look(ctx context.Context) *trainer.Status {
 	status, err := t.client.Status(ctx)

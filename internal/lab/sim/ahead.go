@@ -50,7 +50,7 @@ func (t *trainer) workAhead() {
 	}
 }
 
-// checkBase holds that a counted gradient is of the state which the ledger calls for, as is every other of its step.
+// checkBase holds that a counted gradient is of the state which the ledger calls for, or with overlap of the one after.
 func (j *judge) checkBase(name string, s *sitting, r *pb.Receipt) {
 	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
 	ahead, base := j.w.settings.Pipeline.GetOverlap() && last != nil && last.Aborted == "" && r.Step != r.Edition.GetFirstStep(), r.Step-1
@@ -58,10 +58,15 @@ func (j *judge) checkBase(name string, s *sitting, r *pb.Receipt) {
 		j.w.tally.Ahead += len(s.finished)
 		base--
 	}
-	if slices.ContainsFunc(s.finished, func(at pass) bool { return at.ahead != ahead }) || (s.base.at != nil && s.base.at.Step != base) {
+	isTrue := s.base.at != nil && s.base.at.Step == r.Step-1 // which is as good as a guess
+	if slices.ContainsFunc(s.finished, func(at pass) bool { return at.ahead != ahead }) || (s.base.at != nil && s.base.at.Step != base && !isTrue) {
 		j.violate(rightState, "%s is counted in step %d, with a gradient that is not of the state after step %d", name, r.Step, base)
 	}
-	if ahead && s.base.at != nil && !j.w.isOpaque && last.Sketch != nil && isUnlike(last.Sketch, s.base.sketch()) && !j.looksTrue(s.base) {
-		j.violate(onlyAnAlarm, "step %d counts what %s computed on weights that the step before has shown to be wrong", r.Step, name)
+	shown := last.GetSketch()
+	if isTrue {
+		shown = r.Sketch
+	}
+	if ahead && s.base.at != nil && !j.w.isOpaque && shown != nil && isUnlike(shown, s.base.sketch()) && !j.looksTrue(s.base) {
+		j.violate(onlyAnAlarm, "step %d counts what %s computed on weights that a receipt has shown to be wrong", r.Step, name)
 	}
 }

@@ -20,20 +20,11 @@ var plantedAheadBugs = []plantedBug{
 		{"../coordinator/conductor/passage.go", ` && s.last.Aborted == "" &&`, " &&"},
 	}},
 	{"a trainer works on the state from before an abort", []edit{
-		{inStation + "desk.go", "d.State.Step != key.Base ||", "d.State.Step > key.Base ||"},
-		{"../pipeline/crew/crew.go", "*ask.Base == c.key.Base &&", "*ask.Base <= c.key.Base &&"},
+		{"../step/messages.go", "k.Base <= after && ", ""},
 		{"../peer/core/tasks.go", "case c.At.Step < base:", "case c.At.Step+1 < base:"},
-	}},
-}
-
-var plantedBaseBugs = []plantedBug{
-	{"a trainer works on a newer state than the others", []edit{
-		{inStation + "desk.go", "d.State.Step != key.Base ||", "d.State.Step < key.Base ||"},
-		{"../pipeline/crew/crew.go", "*ask.Base == c.key.Base &&", "*ask.Base >= c.key.Base &&"},
 	}},
 }
 
 func TestPlantedAheadBugs(t *testing.T) {
 	plantAll(t, plantedAheadBugs, Training.LookingAhead(), "^TestAheadSeeds$")
-	plantAll(t, plantedBaseBugs, Churn, "^TestChurnSeeds$")
 }

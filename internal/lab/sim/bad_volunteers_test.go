@@ -78,6 +78,7 @@ func TestOneBadVolunteerCostsLittleMoreThanItsShare(t *testing.T) {
 
 		"a first stage's trainer 10 times slower": {func(s troupe) { slower(s[0][1], 10) }, 3},
 		"a last stage's uplink 10 times slower":   {func(s troupe) { s[2][1].up.rate /= 10 }, 3},
+		"such an uplink falls 20 times in a step": {func(s troupe) { s[2][1].w.after(33*time.Second, func() { s[2][1].up.rate /= 20 }) }, 1.6},
 		"two are out of memory":                   {func(s troupe) { s[1][1].habits.losesUntil, s[1][2].habits.losesUntil = never, never }, 3},
 		"one calls all its inputs bad":            {func(s troupe) { s[1][1].habits.rejectsUntil = never }, 3},
 		"the fastest is out of memory":            {func(s troupe) { s[1][1].habits.losesUntil, s[1][1].computeTakes = never, 40*time.Millisecond }, 3},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ var churnFaults = []fault{
 	{"@ computes NaNs", alone(func(h *habits) *time.Duration { return &h.refusesUntil })},
 	{"@ runs out of memory", alone(func(h *habits) *time.Duration { return &h.losesUntil })},
 }
+
+var slip = fault{"@ gets its next update wrong", func(_ *world, m *machine, until time.Duration) { m.habits.slipsUntil = until }}
 
 // alone gives a habit to one trainer of a stage in a step. If two failed at one microbatch, they would pass for a bad sample.
 func alone(habit func(*habits) *time.Duration) func(*world, *machine, time.Duration) {
@@ -91,6 +94,22 @@ func (w *world) brewChurn() {
 		})
 	}
 	w.after(w.calmAt, w.calm)
+}
+
+// brewSlips has dice of its own, so that it leaves the seed's other faults as they are. Two at once could leave no majority.
+func (w *world) brewSlips(seed uint64) {
+	if !w.hasState() || w.isOpaque {
+		return
+	}
+	own := dice{rand.New(rand.NewPCG(seed, 750))}
+	const apart = churnLasts / 3
+	for i := range time.Duration(own.IntN(4)) {
+		w.after(warmUp+i*apart+own.upTo(apart/3), func() {
+			if m := pick(own, w.machines...); w.canSpare(m) {
+				w.strikeOne(m, slip, apart/3)
+			}
+		})
+	}
 }
 
 // canSpare reports whether a machine's stage has two others that have counted in its last step, and that no fault has struck lately.

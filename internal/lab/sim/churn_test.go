@@ -11,7 +11,7 @@ func TestChurnSeeds(t *testing.T) {
 	t.Parallel()
 	s := runSeeds(t, Churn, *seeds/10)
 	faults := s.Fences[pb.Fault_FAULT_ABSENCE:pb.Fault_FAULT_CONTRADICTION]
-	if min(slices.Min(faults), s.Folded, s.Repeats, s.Takeovers, s.Ahead) == 0 || s.Repaired < s.Seeds {
+	if min(slices.Min(faults), s.Folded, s.Repeats, s.Takeovers, s.Ahead, s.Refusals) == 0 || s.Repaired < s.Seeds {
 		t.Errorf("too little was repaired: %+v", s.PipelineTally)
 	}
 }

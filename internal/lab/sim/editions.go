@@ -57,10 +57,15 @@ func (w *world) watchHalt() {
 
 // isHaltHopeless reports whether a stage lacks all that `status` says its checkpoint takes: a member of the last step,
 // two other trainers, or the archive's script. So it does if its only trainer is disputed by a key that has gone,
-// or may have been under an earlier leader, and `status` names that key.
+// or may have been under an earlier leader, and `status` names that key. But a stage of three can spare it a second.
 func (w *world) isHaltHopeless(t *term) bool {
 	if w.controls.GetComing() == nil || w.archiveComputes() {
 		return false
+	}
+	for stage := range w.settings.Stages {
+		if len(w.crew(stage)) > 2 {
+			return false
+		}
 	}
 	for index, shown := range t.conductor.Glance(t.clock()).GetArchive().GetStages() {
 		stage := uint32(index)

@@ -21,11 +21,11 @@ func TestPlantedEditionBugs(t *testing.T) {
 	}}}, Training.LookingAhead().WithEditions(), "^TestEditionSeeds$", onlyResults)
 }
 
-// firstOfEdition has an edition come once a run's third step is decided, and returns that edition's first receipt.
-func firstOfEdition(t *testing.T, settings *pb.Settings) *pb.Receipt {
+// intoAnEdition has something happen and an edition come once a run's third step is decided, and plays until that edition's first is.
+func intoAnEdition(t *testing.T, settings *pb.Settings, machines int, happen func(*world)) *world {
 	w := newScripted(Training, stormy, 0, settings)
 	w.stateBytes, w.hasEditions, w.judge.disturbances = 3*int(w.layout.Bytes()), true, []span{{0, w.calmAt}}
-	for range 2 {
+	for range machines {
 		m := w.newMachine()
 		m.open, m.declared, m.habits = true, nil, habits{}
 		m.boot()
@@ -39,15 +39,17 @@ func firstOfEdition(t *testing.T, settings *pb.Settings) *pb.Receipt {
 	}
 	w.after(warmUp, w.openRound)
 	await(func() bool { return w.ledger.lastStep(0) >= 3 })
+	happen(w)
 	w.changeEdition()
 	await(func() bool { return w.controls.Coming == nil && w.ledger.lastStep(0) >= w.controls.Edition.FirstStep })
-	return w.ledger.receipt(0, w.controls.Edition.FirstStep)
+	return w
 }
 
 func TestWithOverlapAnEditionsFirstStepCommits(t *testing.T) {
 	t.Parallel()
 	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560, Overlap: true}
-	if r := firstOfEdition(t, &pb.Settings{Stages: 2, DeadlineMs: 6000, Pipeline: pipeline}); r.Aborted != "" {
+	w := intoAnEdition(t, &pb.Settings{Stages: 2, DeadlineMs: 6000, Pipeline: pipeline}, 2, func(*world) {})
+	if r := w.ledger.receipt(0, w.controls.Edition.FirstStep); r.Aborted != "" {
 		t.Errorf("step %d was aborted: %s", r.Step, r.Aborted)
 	}
 }
@@ -66,5 +68,21 @@ func TestSeedsThatHaveFoundFaultsOfHaltsPass(t *testing.T) {
 func TestASaveThatWasPutOffIsNoSecondComputation(t *testing.T) {
 	if v := Run(7004, nil, Ties.AsHeavy().LookingAhead().WithEditions()).Violation; v != nil {
 		t.Error(v)
+	}
+}
+
+// Nobody comes, and the organiser calls nothing off.
+func TestAProductionEditionBeginsThoughAStageIsDownToOneMachine(t *testing.T) {
+	t.Parallel()
+	settings := &pb.Settings{Stages: 2, DeadlineMs: 6000, Terms: pb.Terms_TERMS_PRODUCTION, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560}}
+	w := intoAnEdition(t, settings, 6, func(w *world) {
+		w.recruitedAt = w.calmAt
+		for _, p := range w.crew(0)[1:] {
+			p.gone = true
+			p.stop()
+		}
+	})
+	if len(w.machines) != 6 {
+		t.Errorf("it took %d machines", len(w.machines))
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -16,12 +17,13 @@ type vote struct {
 	model
 	// heardIn is the epoch whose conductor was shown its hand-in while the round was open, or 0.
 	heardIn uint64
+	shownAt time.Duration
 }
 
 func (j *judge) shown(p *peer, m model) {
 	key := stepKey{m.at.Stage, m.at.Step + 1}
-	if v := (vote{by: p.id, model: m}); !slices.Contains(j.votes[key], v) {
-		j.votes[key] = append(j.votes[key], v)
+	if !slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == p.id && v.model == m && v.heardIn == 0 }) {
+		j.votes[key] = append(j.votes[key], vote{by: p.id, model: m, shownAt: j.w.now})
 	}
 }
 
@@ -32,7 +34,7 @@ func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	isOver := j.endedIn[key] == report.Epoch
 	isNoted := slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == from.id && v.heardIn == report.Epoch })
 	if isKnown && report.HandIn.Sketch != nil && !isOver && !isNoted {
-		j.votes[key] = append(j.votes[key], vote{from.id, o.model(), report.Epoch})
+		j.votes[key] = append(j.votes[key], vote{from.id, o.model(), report.Epoch, j.w.now})
 	}
 }
 
@@ -91,10 +93,15 @@ func (j *judge) checkAlarm(r *pb.Receipt) {
 
 // checkRounding holds that a replica which no fault has hindered replays before its rounding is taken for an error.
 func (j *judge) checkRounding(id uint64, r *pb.Receipt) {
-	settled := j.settled(r.Stage)
+	settled, hasHandedIn := j.settled(r.Stage), false
 	for key, h := range j.handIns {
 		if key.id == id && key.step == r.Step { // it could not have loaded a later one
-			settled = slices.DeleteFunc(settled, func(n *named) bool { return n.storedAt > h.at })
+			settled, hasHandedIn = slices.DeleteFunc(settled, func(n *named) bool { return n.storedAt > h.at }), true
+		}
+	}
+	for _, v := range j.votes[stepKey{r.Stage, r.Step}] {
+		if v.by == id && !hasHandedIn { // it is judged by its request for microbatches, which follows a replay at once
+			settled = slices.DeleteFunc(settled, func(n *named) bool { return n.storedAt+time.Second > v.shownAt })
 		}
 	}
 	if m := j.w.byID[id]; m.struck || !m.habits.roundsDifferently || newestStep(settled)+roundingSteps/2 < r.Step || len(settled) == 0 || j.w.forger != nil {

@@ -104,14 +104,15 @@ func (j *judge) noteStall(stage uint32, lasts time.Duration) {
 	if w.archive == nil && !w.isProduction() {
 		j.violate(deadlines, "stage %d waits for an archive, and the run has none", stage)
 	}
-	if clock := j.clocks[key]; clock != nil && clock.epoch == w.ledger.epoch && w.now-clock.startedAt > 2*lasts && j.isQuiet(w.now-clock.startedAt) {
-		j.violate(deadlines, "stage %d begins to wait for the archive %v into its round", stage, w.now-clock.startedAt)
-	}
 	lacksState := func(p *peer) bool {
 		at := p.trainer.model.at
 		return at == nil || at.Stage != stage || at.Step+1 < key.step
 	}
 	staying := slices.DeleteFunc(w.crew(stage), func(p *peer) bool { return p.leaving || w.isProduction() && lacksState(p) })
+	isStranded := w.isProduction() && len(staying) < 2 // a fault has taken its second disk, and the round began before that was known
+	if clock := j.clocks[key]; clock != nil && clock.epoch == w.ledger.epoch && w.now-clock.startedAt > 2*lasts && j.isQuiet(w.now-clock.startedAt) && !isStranded {
+		j.violate(deadlines, "stage %d begins to wait for the archive %v into its round", stage, w.now-clock.startedAt)
+	}
 	if len(staying) >= copiesOnDisk && j.isQuiet(w.hardEnd()) && w.now > warmUp && len(w.ledger.receipt(int(stage), key.step-1).GetMembers()) >= copiesOnDisk {
 		j.violate(deadlines, "stage %d waits for the archive, though it has three sound disks", stage)
 	}

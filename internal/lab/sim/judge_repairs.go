@@ -236,6 +236,7 @@ func (j *judge) checkFence(t *try, seat *place, fault pb.Fault) {
 	case fault == pb.Fault_FAULT_CONTRADICTION:
 		j.violate(countedOnce, "%s is fenced in step %d for a contradiction, though it is honest", m.name, t.key.Step)
 	case fault == pb.Fault_FAULT_FAILURE && m.script().ignoresRepeats: // it gives its sum up when a neighbour needs a pass again
+	case fault == pb.Fault_FAULT_FAILURE && m.peer != nil && m.peer.disagreedAfter+1 == w.ledger.openStep(0) && w.tally.Mishaps > 0: // its save has met a wrong one
 	case w.climate == hiccups && w.now > warmUp, w.climate != stormy && w.now > warmUp && j.isSpared(m, t.openedAt):
 		j.violate(nobodyLeft, "%s is fenced in step %d amid mere %s: %v", m.name, t.key.Step, w.climate, fault)
 	}

@@ -28,11 +28,23 @@ func TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep(t *testing.
 	}
 }
 
+func TestAnArchiveThatCannotReplayItsMishapPausesNoRun(t *testing.T) {
+	t.Parallel()
+	const symptom = "though no volunteer has erred"
+	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
+	wantNoRetakeToShow(t, symptom, 706004606, States, 16)
+}
+
+// It passes over the retakes that pause, which the test above has.
 func TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep(t *testing.T) {
 	t.Parallel()
-	const symptom = "the last checkpoint of stage 0 is of step"
-	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
-	wantNoRetakeToShow(t, symptom, 706004606, States, 82)
+	testkit.KnownBug(t, "seeds-with-states-fail", string(lastStepKept))
+	for retake := uint64(6); retake < 206; retake++ {
+		v := Run(706004606, nil, States.Retake(retake)).Violation
+		if v != nil && v.Promise == lastStepKept {
+			t.Fatalf("retake %d fails %v", retake, v)
+		}
+	}
 }
 
 func TestAHaltEndsOnceAMemberThatDifferedFromTheArchiveIsSoundAgain(t *testing.T) {
@@ -46,7 +58,7 @@ func TestPipelinesThatOnceStoodStillGoOn(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[uint64]Story{
 		950002952: States.WithTarget().Retake(33), 960000652: States.Retake(209),
-		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170), 7037: Ring.WithNoise().AsLarge(),
+		470000056: States.WithNoise().AsHeavy().LookingAhead().Retake(170), 7037: Ring.WithNoise().AsLarge(), 706006308: States.WithTarget().Retake(36),
 		3298: Ties.WithNoise().LookingAhead(), 6700020: Hangs.LookingAhead(), 6700175: Hangs.LookingAhead(),
 	} {
 		if v := Run(seed, nil, story).Violation; v != nil {
@@ -57,16 +69,11 @@ func TestPipelinesThatOnceStoodStillGoOn(t *testing.T) {
 
 func TestAStageWhoseLastTrainerHangsHoldsNoStepUp(t *testing.T) {
 	t.Parallel()
-	const symptom = "which still go on"
-	testkit.KnownBug(t, "a-stage-of-hung-trainers-holds-a-step-up", symptom)
-	wantNoRetakeToShow(t, symptom, 6700003, Hangs.LookingAhead(), 0)
-}
-
-func TestAStageWhoseLastResultOnlyAForgerClaimsGoesOn(t *testing.T) {
-	t.Parallel()
-	const symptom = "no 2 rounds in a row have answered every peer"
-	testkit.KnownBug(t, "seeds-with-states-fail", symptom)
-	wantNoRetakeToShow(t, symptom, 706006308, States.WithTarget(), 36)
+	for _, seed := range []uint64{6700003, 6700085, 6700111} {
+		if v := Run(seed, nil, Hangs.LookingAhead()).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
 }
 
 // Other stories pass if the organiser has to do that.
@@ -84,9 +91,9 @@ func TestNoEditionMustBeCalledOff(t *testing.T) {
 
 func TestAnEditionAwaitsTheCheckpointOfAFirstStepThatShowedNoState(t *testing.T) {
 	t.Parallel()
-	const symptom = "and stage 0 has no settled checkpoint"
-	testkit.KnownBug(t, "seeds-with-editions-that-still-fail", symptom)
-	wantNoRetakeToShow(t, symptom, 705001682, Ties.AsHeavy().LookingAhead().WithEditions(), 32)
+	if v := Run(705001682, nil, Ties.AsHeavy().LookingAhead().WithEditions().Retake(40)).Violation; v != nil {
+		t.Error(v)
+	}
 }
 
 func TestALeaverStaysForTheNewcomersBesideADeadArchive(t *testing.T) {

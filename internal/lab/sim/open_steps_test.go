@@ -69,7 +69,6 @@ func wantNothingAvoidable(t *testing.T, seed, retake uint64) {
 
 func TestADiskThatIsFullForAMomentAbortsNoStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-briefly-full-disk-aborts-a-step", "no member could keep the result")
 	wantNothingAvoidable(t, 880345, 0)
 }
 

@@ -43,7 +43,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 			{inRegistrar + "part.go", "s.file.UnauditedStep = author.UnauditedStep", "s.file.UnauditedStep = 0"},
 		}},
 		{"one key checks itself", []edit{
-			{inRegistrar + "computers.go", "return team{author.id(), others[i].id(), basis}", "return team{author.id(), author.id(), basis}"},
+			{inRegistrar + "computers.go", "return team{author.id(), apart[max(0, stranger)].id(), basis}", "_ = stranger; return team{author.id(), author.id(), basis}"},
 		}},
 		{"an archive that computes is passed over", []edit{
 			{inRegistrar + "team.go", "first(areTwins(b), areTwins(a)), cmp.Compare(faults(a)", "cmp.Compare(a.basis, b.basis), first(areTwins(b), areTwins(a)), cmp.Compare(faults(a)"},
@@ -90,7 +90,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	onlyAnAlarm: {
 		{"the first hand-in says which weights are right", []edit{
-			{"../checkpoint/alarm/alarm.go", "2*len(camps[0].Voters) > votes+others.ToCome", "2*len(camps[0].Voters) >= votes"},
+			{"../checkpoint/alarm/alarm.go", "2*voicesOf(camps[0], shares) > all", "all > 0 && 2*len(camps[0].Voters) >= votes"},
 		}},
 	},
 	organiserOnly: {

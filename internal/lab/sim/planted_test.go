@@ -88,14 +88,14 @@ var plantedBugs = []plantedBug{
 		{"../coordinator/warrant/copies.go", "synced < needed {", "synced < needed/3 {"},
 	}},
 	{"a receipt is announced before it is stored", []edit{
-		{"../coordinator/conductor/decide.go", "\ts.took, s.verdict = s.elapsed(now), receipt\n", `	s.took, s.verdict = s.elapsed(now), receipt
+		{"../coordinator/conductor/verdict.go", "\ts.took, s.verdict = s.elapsed(now), receipt\n", `	s.took, s.verdict = s.elapsed(now), receipt
 	for _, seat := range s.seats {
 		s.order(seat.volunteer, s.tickedAt, &pb.Order{Receipt: receipt})
 	}
 `},
 	}},
 	{"a step is decided while its plan may be changing", []edit{
-		{"../coordinator/conductor/decide.go", " || s.awaitsPlan() {", " {"},
+		{"../coordinator/conductor/verdict.go", " || s.awaitsPlan() {", " {"},
 	}},
 	{"a new conductor forgets what the peers were doing", []edit{
 		{"../coordinator/conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
@@ -123,16 +123,16 @@ var plantedBugs = []plantedBug{
 		{"admission/absurd.go", "return !(s.Norm < largestNorm)", "return false"},
 	}},
 	{"an absurd half sets the scale", []edit{
-		{"admission/absurd.go", "values[(len(values)-1)/2]", "values[len(values)/2]"},
+		{"admission/absurd.go", "mediansBy(voice.Words.Lower)", "mediansBy(voice.Words.Upper)"},
 	}},
 	{"a large batch counts as absurd", []edit{
 		{"admission/absurd.go", "weightFactor = 1e5", "weightFactor = 1e3"},
 	}},
 	{"a step commits with whoever is left", []edit{
-		{"admission/quorum.go", "if 2*members >= len(voters) ||", "if 2*members >= 0 ||"},
+		{"admission/quorum.go", "if s.HasBatch ||", "if members >= 0 ||"},
 	}},
 	{"a few voters have a veto", []edit{
-		{"admission/quorum.go", "2*members >= len(voters)", "members >= len(voters)"},
+		{"admission/quorum.go", "s.isQuorum(voters, Seat.isMember)", "members >= len(voters)"},
 	}},
 	{"the dead are waited for in every step", []edit{
 		{"admission/quorum.go", "case seat.IsSilent &&", "case false &&"},
@@ -141,7 +141,7 @@ var plantedBugs = []plantedBug{
 		{"commit/detector.go", "now.Sub(d.SparedAt)) > SilentAfter", "now.Sub(d.SparedAt)) > QuietAfter"},
 	}},
 	{"a peer that was late once is never expected again", []edit{
-		{"../coordinator/conductor/stage.go", "\tseat.absent = false\n", ""},
+		{"../coordinator/conductor/handins.go", "\tseat.absent = false\n", ""},
 		{"../coordinator/conductor/returns.go", "\t\tseat.absent = false\n", ""},
 	}},
 }
@@ -267,7 +267,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/registrar/wayback.go", "(isOffered || s.rewindIsDue(w)", "(isOffered && s.rewindIsDue(w)"},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
-		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
+		{"../coordinator/conductor/verdict.go", "Rollbacks: s.last.GetRollbacks(),", ""},
 	}},
 	{"the archive drops results that it needs", []edit{
 		{"../checkpoint/shelf/sweep.go", "return i.Step > s.keepAfter()", "return i.Step > s.keepAfter()+1"},
@@ -347,7 +347,7 @@ var plantedTargetBugs = []plantedBug{
 		{"member/coding.go", "\t\ts.forgetParts(seat, changed)\n", ""},
 	}},
 	{"the receipt has only a member's first bits", []edit{
-		{"../coordinator/conductor/decide.go", "seat.Coding().Message()", "seat.Coding()[:1].Message()"},
+		{"../coordinator/conductor/verdict.go", "seat.Coding().Message()", "seat.Coding()[:1].Message()"},
 	}},
 	{"all members share a rotation", []edit{
 		{"coding.go", "ofPart, s.Seats[seat].Id)", "ofPart, 0)"},

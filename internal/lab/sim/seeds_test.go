@@ -117,3 +117,9 @@ func TestAStoryEndsThoughAStageHasLostItsFirstWeights(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestAStageWhoseTrainersAreGoneBeforeTheFirstStepIsGivenOthers(t *testing.T) {
+	if v := Run(9250032, nil, Hangs).Violation; v != nil {
+		t.Error(v)
+	}
+}

@@ -244,7 +244,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	case story == Ties:
 		w.brewMishaps(seed, 0)
 		w.brewFaulty(w.dice)
-	case story != Hangs && story != Churn:
+	case story == Churn:
+		w.brewSlips(seed)
+	case story != Hangs:
 		w.brewMishaps(seed, 3)
 	}
 	if w.archive != nil {

@@ -75,3 +75,19 @@ func playSlowly(t *testing.T, w *world) {
 		t.Error(w.judge.lostTime)
 	}
 }
+
+// Such a trainer gives its sum up if a neighbour sheds a cell that it has had a pass for.
+func TestATrainerThatSlowsDownCostsScriptsThatCannotRepeatNothing(t *testing.T) {
+	t.Parallel()
+	w := newScripted(Churn, stormy, 4, &pb.Settings{Stages: 2, DeadlineMs: 30_000, Values: 512, Pipeline: &pb.Pipeline{Microbatches: 60, ActivationBytes: 1024}})
+	for _, m := range w.machines {
+		m.computeTakes, m.delay, m.up.rate, m.down.rate = 200*time.Millisecond, 10*time.Millisecond, 1e6, 1e6
+		w.scripts[m.index] = script{handsInOnce: true, ignoresRepeats: true, hasDropout: true}
+		m.peer.station.Trial(m.computeTakes)
+	}
+	w.play(warmUp)
+	w.after(3*time.Second, func() { slower(w.byID[w.ledger.placed(0, 1)[0]], 8) })
+	if playSlowly(t, w); w.tally.Repaired > 0 {
+		t.Errorf("%+v", w.tally.PipelineTally)
+	}
+}

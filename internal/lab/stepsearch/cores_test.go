@@ -28,7 +28,6 @@ const (
 
 	hears
 	learns
-	shortens
 	ticks
 )
 
@@ -233,8 +232,6 @@ func (s *search) applyToLeader(q *step.Queue, input leaderInput) (news []step.Wo
 		q.Hear(s.reports.at(input.id))
 	case learns:
 		q.Stored(s.entries.at(input.id))
-	case shortens:
-		q.Open()[0].Shorten()
 	case ticks:
 		q.Tick(time.Time{}, seenWorld{s, input.sight})
 	}

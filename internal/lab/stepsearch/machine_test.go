@@ -54,6 +54,10 @@ func (p *hasher) walk(v reflect.Value) {
 		}
 	case reflect.Map:
 		p.walkMap(v)
+	case reflect.Interface:
+		if p.walk(reflect.ValueOf(v.IsNil())); !v.IsNil() {
+			p.walk(v.Elem())
+		}
 	case reflect.Pointer:
 		number, isSeen := p.seen[v.Pointer()]
 		p.add(number)

@@ -124,11 +124,11 @@ var plantedBugs = []struct {
 		uncheckedAnswers,
 		in("worker/worker.go", " || order.Version < w.version {", " {"),
 	}},
-	{name: "a microbatch is skipped on one stage's word", breaks: "with a gap|honest", scope: "shortened in mid-trip", edits: edits{
+	{name: "a microbatch is skipped on one stage's word", breaks: "with a gap|honest", scope: "left out in mid-trip", edits: edits{
 		uncheckedAnswers,
 		in("skip.go", "without(unwanted, s.microbatchesOf(awaited))", "unwanted"),
 	}},
-	{name: "over half are skipped", breaks: "under half", edits: edits{
+	{name: "over half are skipped", breaks: "under half", scope: "the only microbatch", edits: edits{
 		uncheckedReceipts,
 		in("skip.go", "s.Microbatches/2 - ", "s.Microbatches - "),
 	}},

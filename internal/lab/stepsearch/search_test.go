@@ -64,6 +64,7 @@ var quickScopes = []scope{
 	{name: "a ring, a worker's fault", crew: "kk mm", microbatches: 1, ring: true, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers, inOrder: true},
 	{name: "trainers that contribute once, any fault", crew: "oo ko", microbatches: 1, allows: anyFault, mostFaults: 1, atOnce: writes | uploads | passes},
 	{name: "a bad sample", crew: "k k k", microbatches: 2, allows: badSample, mostFaults: 2, atOnce: uploads | writes, inOrder: true, alwaysCommits: true},
+	{name: "the only microbatch is left out", crew: "kk", microbatches: 1, allows: omission, mostFaults: 3, atOnce: uploads},
 	{name: "one stage, any two faults", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2, atOnce: uploads | passes},
 }
 
@@ -81,8 +82,8 @@ var largeScopes = []scope{
 	{name: "two microbatches at once, a worker's fault", crew: "kk kk", microbatches: 2, window: 2, allows: ofWorkers, mostFaults: 1, atOnce: betweenWorkers | passes},
 	{name: "one stage of three, three faults", crew: "kkk", microbatches: 2, allows: death | suspicion | dropping | takeover, mostFaults: 3, atOnce: uploads | passes},
 	{name: "one stage, any two faults, nothing at once", crew: "kk", microbatches: 2, allows: anyFault, mostFaults: 2},
-	{name: "four microbatches, shortened and shed", crew: "kk", microbatches: 4, allows: shortening | omission | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
-	{name: "shortened in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: shortening | omission | death, mostFaults: 2, atOnce: uploads | writes | letters},
+	{name: "four microbatches, left out and shed", crew: "kk", microbatches: 4, allows: omission | slowdown | takeover | staleness | death, mostFaults: 2, atOnce: uploads},
+	{name: "left out in mid-trip", crew: "kk k", microbatches: 2, window: 2, allows: omission | death, mostFaults: 2, atOnce: uploads | writes | letters},
 	{name: "a spared contribution is lost too", crew: "ff ff", microbatches: 1, allows: death | dropping, mostFaults: 3, atOnce: betweenWorkers, inOrder: true},
 	{name: "a goodbye and a death", crew: "ff ff", microbatches: 1, allows: goodbye | death, mostFaults: 2, atOnce: betweenWorkers, inOrder: true},
 	{name: "two open steps, any fault with the leader", crew: "kk k", microbatches: 1, steps: 2, allows: anyFault, mostFaults: 1, atOnce: uploads | letters},
@@ -93,7 +94,7 @@ var largeScopes = []scope{
 }
 
 // TestSearch tries every order of events in each scope, and has the judge look at every state. Without further faults,
-// every path must end with all steps decided. scripts/search runs it in full.
+// every path must end with all steps decided. scripts/checks/search runs it in full.
 func TestSearch(t *testing.T) {
 	scopes := quickScopes
 	if *full {

@@ -41,11 +41,10 @@ const (
 	repetition
 	staleness // an order or a report arrives after later ones
 	slowdown
-	shortening
 	omission  // a trainer leaves a microbatch out
 	badSample // the same, but before any backward pass
 
-	ofWorkers = death | suspicion | goodbye | freeze | nan | dropping | slowdown | shortening | omission
+	ofWorkers = death | suspicion | goodbye | freeze | nan | dropping | slowdown | omission
 	anyFault  = ofWorkers | takeover | loss | repetition | staleness
 )
 
@@ -114,9 +113,6 @@ func (s *search) actions(st *state) (all []action) {
 		add(0, "the leader ticks", -1, 0, func(s *search, st *state, _ int, _ id) { s.tick(st) })
 	}
 	add(takeover, "a new leader takes over", -1, 0, (*search).takeOver)
-	if !leader.isIdle {
-		add(shortening, "the conductor shortens the step", -1, 0, func(s *search, st *state, _ int, _ id) { s.tell(st, leaderInput{event: shortens}) })
-	}
 	for i, l := range st.letters {
 		if l != 0 && (i == 0 || s.lane(l) != s.lane(st.letters[i-1])) {
 			add(0, "arrives", -1, l, func(s *search, st *state, _ int, l id) { st.take(l); s.receive(st, -1, l) })

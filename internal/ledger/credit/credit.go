@@ -3,6 +3,8 @@ package credit
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -42,6 +44,35 @@ func ByPerson(machines []*pb.Account_Line) []*pb.Account_Line {
 		sums.add(line)
 	}
 	return sums.sorted()
+}
+
+// Claim names the credit of a key or a person. It is withdrawn as an invite is, so that the peers remember that through a restore.
+func Claim(id identity.ID) uint64 {
+	sum := sha256.Sum256([]byte("swarmweave credit\x00" + identity.FormatID(id)))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Without leaves out the machines whose claims, or whose persons', are among some that are withdrawn and sorted.
+func Without(machines []*pb.Account_Line, withdrawn []uint64) []*pb.Account_Line {
+	isStruck := func(id identity.ID) bool {
+		_, is := slices.BinarySearch(withdrawn, Claim(id))
+		return is
+	}
+	return slices.DeleteFunc(machines, func(line *pb.Account_Line) bool {
+		return len(withdrawn) > 0 && (isStruck(line.Id) || line.GetPerson() != "" && isStruck(identity.PersonID(line.GetPerson())))
+	})
+}
+
+// A Standing is what a volunteer is shown of their own credit, over the whole run.
+type Standing struct {
+	Name string `json:"name"`
+	// Machines is 0 unless the credit is a person's.
+	Machines uint32  `json:"machines,omitempty"`
+	Steps    uint64  `json:"steps"`
+	Weight   float64 `json:"weight"`
+	Unit     string  `json:"unit"`
+	Rank     uint32  `json:"rank"`
+	Of       uint32  `json:"of"`
 }
 
 type lines map[uint64]*pb.Account_Line

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/ledger/credit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // Contributions returns what each volunteer has given since the run began, as far as this coordinator's copy goes.
@@ -23,7 +24,25 @@ func (b *Book) Contributions(ctx context.Context) ([]*pb.Account_Line, error) {
 		}
 		accounts = append(accounts, account)
 	}
-	return credit.Total(accounts...), nil
+	found, err := b.store.Read(ctx, clientv3.OpGet(withdrawnPrefix, clientv3.WithPrefix(), clientv3.WithSerializable()))
+	if err != nil {
+		return nil, err
+	}
+	var withdrawn []uint64
+	for _, pair := range found.pairs(0) {
+		withdrawn = append(withdrawn, numberIn(pair.Key))
+	}
+	return credit.Without(credit.Total(accounts...), withdrawn), nil
+}
+
+// Strike takes the credit of some keys or persons away for good. Their receipts stay as they are.
+func (b *Book) Strike(ctx context.Context, ids ...identity.ID) error {
+	struck := &pb.Bans{}
+	for _, id := range ids {
+		struck.Withdrawn = append(struck.Withdrawn, credit.Claim(id))
+	}
+	_, err := b.MergeBans(ctx, struck)
+	return err
 }
 
 // settleAccounts enters every receipt in its stage's account, once.

@@ -45,6 +45,7 @@ const (
 	editionPrefix      = "edition/"
 	bundlePrefix       = "bundle/"
 	firstWeightsPrefix = "first-weights/"
+	precedentPrefix    = "precedent/"
 
 	// never is the first step of the plan that is not yet stored, and the latest step of a stage that has not begun.
 	never = math.MaxUint64

@@ -29,7 +29,7 @@ func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Vol
 	if volunteer.Id != identity.IDOf(volunteer.PublicKey) {
 		return fmt.Errorf("%w: the ID does not follow from the key", ErrRefused)
 	}
-	if volunteer.Person != "" && identity.PersonID(volunteer.Person) != ticket.ID {
+	if (volunteer.Person != "" || ticket.IsPersonal) && identity.PersonID(volunteer.Person) != ticket.ID {
 		return fmt.Errorf("%w: the invite is not made out to that person", ErrRefused)
 	}
 	volunteer = proto.CloneOf(volunteer)
@@ -97,6 +97,11 @@ func (b *Book) Enrolment(ctx context.Context, id identity.ID) (*pb.Volunteer, er
 		return nil, err
 	}
 	return decode[pb.Volunteer](found.Value(0))
+}
+
+// EnrolmentAtHand is Enrolment, as far as this coordinator's copy goes.
+func (b *Book) EnrolmentAtHand(ctx context.Context, id identity.ID) (*pb.Volunteer, error) {
+	return atHand[pb.Volunteer](ctx, b, volunteerKey(id))
 }
 
 // ErrNoSuchPeer means that the roster does not have exactly one such peer.

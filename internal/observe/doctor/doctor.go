@@ -3,6 +3,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/storage/openfiles"
+	"github.com/commonweal/swarmweave/internal/volunteer/gpus"
 )
 
 // The grades of a Finding.
@@ -32,7 +34,7 @@ type Finding struct {
 // Without an invite it checks only what needs no run.
 func Examine(ctx context.Context, config peer.Config, monthlyBytes int64, report func(Finding)) {
 	err := os.MkdirAll(config.Dir, 0o700)
-	var needs *pb.NeedsReply
+	var run examined
 	switch {
 	case err != nil:
 		report(Finding{"folder", Failure, err.Error(), "Choose another with --dir."})
@@ -40,16 +42,31 @@ func Examine(ctx context.Context, config peer.Config, monthlyBytes int64, report
 	case len(config.Invite.Coordinators) == 0:
 		report(Finding{"network", Skipped, "there is no invite", "To check the coordinators, the port and the link: swarmweave doctor INVITE"})
 	default:
-		needs = examineNetwork(ctx, config, monthlyBytes, report)
+		run = examineNetwork(ctx, config, monthlyBytes, report)
 	}
-	if needs != nil {
-		report(judgeMonth(needs.PeerRate, monthlyBytes))
+	if run.needs != nil {
+		report(judgeMonth(run.needs.PeerRate, monthlyBytes))
 	}
-	report(examineDisk(config.Dir, needs))
+	report(examineDisk(config.Dir, run.needs))
 	report(judgeOpenFiles(openfiles.Limit()))
 	for _, finding := range examineSockets(os.DirFS("/proc/sys/net/ipv4")) {
 		report(finding)
 	}
+	found := gpus.Find(ctx)
+	cards, err := gpus.Cards(ctx, found)
+	for _, finding := range judgeGPUs(cards, err, run.bar.GetStageBytes()) {
+		report(finding)
+	}
+	if run.needs != nil {
+		report(judgeWork(run.bar, run.link, cmp.Or(config.StageMemoryBytes, gpus.LeastBytes(found))))
+	}
+}
+
+// examined is what the network's checks have found. Its needs are nil if the run could not be asked.
+type examined struct {
+	needs *pb.NeedsReply
+	bar   *pb.Bar
+	link  line
 }
 
 func megabytes(bytes float64) string {

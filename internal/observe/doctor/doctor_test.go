@@ -10,6 +10,7 @@ import (
 
 func TestFindingsSayWhatToChange(t *testing.T) {
 	needs := &pb.NeedsReply{Values: 12_500_000, DeadlineMs: 100_000} // 4 Mbit/s
+	bar := &pb.Bar{IsPipeline: true, StageBytes: 9e9, LeastRate: 60 * mbit}
 	sockets := func(sendBytes, congestion string) []Finding {
 		return examineSockets(fstest.MapFS{
 			"tcp_wmem": {Data: []byte("4096\t16384\t" + sendBytes + "\n")}, "tcp_rmem": {Data: []byte("4096\t131072\t6291456\n")},
@@ -24,6 +25,14 @@ func TestFindingsSayWhatToChange(t *testing.T) {
 		{judgeLink(5*mbit, 100*mbit, 0, needs), Warning, "wants 6.0 Mbit/s"},
 		{judgeLink(100*mbit, 3*mbit, 0, needs), Failure, "dropped from every round"},
 		{judgeLink(3*mbit, 3*mbit, 3*mbit, needs), Warning, "cannot time"},
+		{judgeWork(bar, line{rate: 100 * mbit}, 0), Good, "would work"},
+		{judgeWork(bar, line{rate: 20 * mbit}, 12e9), Warning, "would rest"},
+		{judgeWork(bar, line{rate: 20 * mbit, isLimited: true}, 0), Warning, "Raise --up-limit-mbit and --down-limit-mbit: it would work with about 60 Mbit/s"},
+		{judgeWork(bar, line{rate: 55 * mbit}, 0), Warning, "may work or rest"},
+		{judgeWork(bar, line{rate: 20 * mbit, isAtLeast: true}, 0), Skipped, "if its link has about 60 Mbit/s"},
+		{judgeWork(bar, line{rate: 20 * mbit}, 4e9), Warning, "GPU of over 9.0 GB, or a run with smaller stages. Its link would also"},
+		{judgeWork(&pb.Bar{}, line{rate: mbit, missesDeadline: true}, 0), Warning, "none of it would count"},
+		{judgeWork(nil, line{}, 0), Skipped, "no volunteers"},
 		{judgePort(false, "TCP port 7400"), Warning, "forward it"},
 		{judgeDisk(1e10, 1e8, needs), Good, "10.0 GB free"},
 		{judgeDisk(1e9, 1e8, needs), Warning, "wants 2.5 GB"},

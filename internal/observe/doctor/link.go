@@ -36,19 +36,28 @@ func timeLink(ctx context.Context, diagnostics pb.DiagnosticsClient, upLimit, do
 	return reply.Rate, down, err
 }
 
-func judgeRunning(running trainer.Status, needs *pb.NeedsReply) Finding {
+func (e *examined) judgeRunning(running trainer.Status) Finding {
 	if !running.Ready {
 		return Finding{"link", Skipped, "the running peer has not measured it yet", "Try again in a minute."}
 	}
-	return judgeLink(running.UpMbit*mbit, running.DownMbit*mbit, 0, needs)
+	return e.judgeLink(running.UpMbit*mbit, running.DownMbit*mbit, 0)
 }
+
+// judgeLink also notes the link.
+func (e *examined) judgeLink(up, down, ceiling float64) Finding {
+	finding := judgeLink(up, down, ceiling, e.needs)
+	e.link = line{rate: min(up, down), isAtLeast: isNear(min(up, down), ceiling), missesDeadline: finding.Grade == Failure}
+	return finding
+}
+
+// isNear reports whether a ceiling, unless it is 0, may be what has held a rate down.
+func isNear(rate, ceiling float64) bool { return ceiling > 0 && rate > 0.6*ceiling }
 
 // judgeLink takes rates in bytes a second. One near the ceiling of the trial, if it had one, is only a lower bound.
 func judgeLink(up, down, ceiling float64, needs *pb.NeedsReply) Finding {
-	const nearCeiling, margin = 0.6, 1.5
-	capped := func(rate float64) bool { return ceiling > 0 && rate > nearCeiling*ceiling }
+	const margin = 1.5
 	words := func(rate float64) string {
-		if capped(rate) {
+		if isNear(rate, ceiling) {
 			return "at least " + observe.Figure(rate/mbit)
 		}
 		return observe.Figure(rate / mbit)
@@ -62,7 +71,7 @@ func judgeLink(up, down, ceiling float64, needs *pb.NeedsReply) Finding {
 	wanted := fmt.Sprintf("%s Mbit/s each way", observe.Figure(margin*bytes/deadlineS/mbit))
 	switch {
 	case margin*bytes/slower <= deadlineS:
-	case capped(slower):
+	case isNear(slower, ceiling):
 		finding.Grade, finding.Remedy = Warning, "This check cannot time a link as fast as the run wants: "+wanted+". The peer will measure it."
 	case bytes/slower <= deadlineS:
 		finding.Grade, finding.Remedy = Warning, "That leaves little slack. Use a cable, and stop other transfers: the run wants "+wanted+"."

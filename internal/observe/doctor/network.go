@@ -26,15 +26,14 @@ import (
 
 const patience = 8 * time.Second
 
-// examineNetwork returns what the run needs, or nil if it could not be asked.
-func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64, report func(Finding)) *pb.NeedsReply {
+func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64, report func(Finding)) (run examined) {
 	nearest := examineCoordinators(ctx, config.Bind, config.Invite, report)
 	if nearest.err != nil {
-		return nil
+		return run
 	}
-	refused := func(err error) *pb.NeedsReply {
+	refused := func(err error) examined {
 		report(Finding{"invite", Failure, status.Convert(err).Message(), "Show this to the run's organiser."})
-		return nil
+		return examined{}
 	}
 	call, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
@@ -57,29 +56,32 @@ func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64,
 	}
 	report(Finding{Check: "invite", Grade: Good, Found: fmt.Sprintf("enrolled as %s (%s)", credentials.Name, identity.FormatID(credentials.ID))})
 
+	run.needs = needs
+	defer func() { run.bar = askBar(ctx, config.Bind, config.Invite.Coordinators, credentials) }()
 	report(examinePeers(ctx, config.Bind, config.Invite, credentials, needs.RelayRate))
 
 	// A peer that runs has the port, and knows its link better. Filler would only slow its round.
 	if running, err := (trainer.Client{Socket: filepath.Join(config.Dir, trainer.SocketName)}).Status(call); err == nil {
 		report(judgePort(running.Reachable, "the running peer's port"))
-		report(judgeRunning(running, needs))
-		return needs
+		report(run.judgeRunning(running))
+		return run
 	}
 	report(examinePort(call, pb.NewCoordinatorClient(conn), credentials, config))
 	if monthlyBytes > 0 {
 		month, err := affordTiming(config.Dir, monthlyBytes)
 		if err != nil {
 			report(Finding{"link", Skipped, err.Error(), "The peer will measure it."})
-			return needs
+			return run
 		}
 		defer month.Close()
 	}
 	if up, down, err := timeLink(ctx, diagnostics, float64(config.UpLimit), float64(config.DownLimit)); err != nil {
 		report(Finding{"link", Skipped, status.Convert(err).Message(), "Try again in a minute."})
 	} else {
-		report(judgeLink(up, down, min(speed.TopRate, control.WindowBytes/nearest.roundTrip.Seconds()), needs))
+		report(run.judgeLink(up, down, min(speed.TopRate, control.WindowBytes/nearest.roundTrip.Seconds())))
+		run.link.isLimited = isNear(up, float64(config.UpLimit)) || isNear(down, float64(config.DownLimit))
 	}
-	return needs
+	return run
 }
 
 // A greeting is a handshake with one coordinator.
@@ -87,6 +89,7 @@ type greeting struct {
 	address   string
 	roundTrip time.Duration
 	err       error
+	mtu       int // if it ends only with smaller packets: the largest that pass
 }
 
 // examineCoordinators returns the nearest that answers, or if none does, one that failed.
@@ -102,6 +105,12 @@ func examineCoordinators(ctx context.Context, source net.IP, invite identity.Inv
 		switch {
 		case g.err == nil:
 			report(Finding{Check: "coordinator", Grade: Good, Found: fmt.Sprintf("%s answers in %d ms", g.address, g.roundTrip.Milliseconds())})
+		case g.mtu > 0 && nearest.err != nil:
+			report(judgePackets(g))
+		case g.mtu > 0:
+			packets := judgePackets(g)
+			packets.Grade = Warning
+			report(packets)
 		case nearest.err == nil:
 			report(Finding{"coordinator", Warning, fmt.Sprintf("%s: %v", g.address, g.err), "Another answers, which is enough. Tell the organiser if this lasts."})
 		default:
@@ -113,23 +122,32 @@ func examineCoordinators(ctx context.Context, source net.IP, invite identity.Inv
 }
 
 func greet(ctx context.Context, source net.IP, address string, pin identity.Pin) greeting {
-	failed := func(err error) greeting { return greeting{address, time.Hour, err} }
-	stranger, err := identity.NewStranger(pin)
-	if err != nil {
-		return failed(err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const unreached = time.Hour
+	call, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
-	conn, err := link.Dial(ctx, source, address)
+	conn, err := link.Dial(call, source, address)
 	if err != nil {
-		return failed(err)
+		return greeting{address: address, roundTrip: unreached, err: err}
 	}
+	g := greeting{address: address, roundTrip: time.Since(began)}
+	if g.err = shakeHands(call, conn, pin); g.err != nil {
+		g.roundTrip = unreached
+	}
+	if failure, is := errors.AsType[net.Error](g.err); is && failure.Timeout() {
+		g.mtu = largestPacket(ctx, source, address, pin)
+	}
+	return g
+}
+
+// shakeHands then hangs up.
+func shakeHands(ctx context.Context, conn net.Conn, pin identity.Pin) error {
 	defer conn.Close()
-	roundTrip, config := time.Since(began), stranger.DialCoordinator()
-	config.NextProtos = []string{"h2"}
-	if err := tls.Client(backlog.Ration(conn), config).HandshakeContext(ctx); err != nil {
-		return failed(err)
+	stranger, err := identity.NewStranger(pin)
+	if err != nil {
+		return err
 	}
-	return greeting{address: address, roundTrip: roundTrip}
+	config := stranger.DialCoordinator()
+	config.NextProtos = []string{"h2"}
+	return tls.Client(backlog.Ration(conn), config).HandshakeContext(ctx)
 }

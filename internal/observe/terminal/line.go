@@ -70,7 +70,7 @@ func (l *Line) show(text string) {
 }
 
 // Follow shows a peer's stage, share and progress until ctx ends.
-func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) {
+func (l *Line) Follow(ctx context.Context, look func() (Machine, error)) {
 	const busy, idle = 250 * time.Millisecond, time.Second
 	defer l.show("")
 	for wait := busy; ; {
@@ -88,10 +88,14 @@ func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) 
 		case err != nil:
 			l.show("joining the run")
 		case !status.Joined:
-			l.show(activity(status))
+			l.show(activity(status.Status))
 		default:
-			l.show(fmt.Sprintf("stage %d | step %d | share %s | %s | %s up, %s down Mbit/s | steps given: %d",
-				status.Stage, status.Step, percent(status.Share), activity(status), observe.Figure(status.UpMbit), observe.Figure(status.DownMbit), status.CountedSteps))
+			rank := ""
+			if c := status.Credit; c != nil {
+				rank = fmt.Sprintf("#%d, %s | ", c.Rank, observe.Compact(c.Weight))
+			}
+			l.show(fmt.Sprintf("%sstage %d | step %d | share %s | %s | %s up, %s down Mbit/s | steps given: %d", rank,
+				status.Stage, status.Step, percent(status.Share), activity(status.Status), observe.Figure(status.UpMbit), observe.Figure(status.DownMbit), status.CountedSteps))
 		}
 	}
 }

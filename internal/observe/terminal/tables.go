@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/ledger/credit"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -207,15 +208,34 @@ func Checkpoints(to io.Writer, all []observe.Checkpoint) error {
 	return t.Flush()
 }
 
+// A Machine is a volunteer's, as its owner sees it.
+type Machine struct {
+	trainer.Status
+	Credit *credit.Standing `json:"credit,omitempty"`
+}
+
+// Credit puts a volunteer's into words.
+func Credit(c credit.Standing) string {
+	text := fmt.Sprintf("%.0f %s in the whole run, rank %d of %d", c.Weight, observe.Printable(c.Unit), c.Rank, c.Of)
+	if c.Machines > 0 {
+		text += fmt.Sprintf(", for %s (machines: %d)", observe.Printable(c.Name), c.Machines)
+	}
+	return text
+}
+
 // Volunteer writes what a peer knows of itself.
-func Volunteer(to io.Writer, s trainer.Status) error {
+func Volunteer(to io.Writer, s Machine) error {
 	t := newTable(to)
+	if s.Resting == "" {
+		t.row("Peer", fmt.Sprintf("%s (%s)", s.Name, s.ID))
+	}
+	t.row("Now", activity(s.Status))
+	if s.Credit != nil {
+		t.row("Credit", Credit(*s.Credit))
+	}
 	if s.Resting != "" {
-		t.row("Now", activity(s))
 		return t.Flush()
 	}
-	t.row("Peer", fmt.Sprintf("%s (%s)", s.Name, s.ID))
-	t.row("Now", activity(s))
 	if s.Joined {
 		t.row("Stage", fmt.Sprintf("%d, which has %d peers to train it under plan %d", s.Stage, s.StagePeers, s.Plan))
 		t.row("Step", s.Step)

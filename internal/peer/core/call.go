@@ -162,7 +162,8 @@ func (c *Call) endPhase(now time.Time) { c.route, c.since = c.route[1:], now }
 // Abandon has the next Advance end the call with an error, as when its trainer has gone, unless the call has its end already.
 // A hand-in that has been taken stands.
 func (c *Call) Abandon(now time.Time, why error) {
-	if c.now = now; !c.isOver {
+	c.now = now
+	if !c.isOver {
 		c.endPreview()
 		c.core.Settle(now)
 		c.due = c.finish(why)

@@ -260,7 +260,8 @@ func (c *Call) offerSum(now, begun time.Time, input member.Input, stale, refusal
 		sitting.Withhold(now, true)
 		return false, Failure(trainer.CodeBadInput, "%v", refusal)
 	}
-	if isTaken = c.core.Member.HandIn(begun, c.Step, input); !isTaken {
+	isTaken = c.core.Member.HandIn(begun, c.Step, input)
+	if !isTaken {
 		sitting.Withhold(now, false)
 		return false, c.void(sitting.Fault())
 	}

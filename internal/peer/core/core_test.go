@@ -141,3 +141,21 @@ func TestALeaverStaysOnlyWhileAnHeirTakesMore(t *testing.T) {
 		t.Errorf("for one that asks the same again and again it stays for %v", stayed)
 	}
 }
+
+func TestALeaverTriesTheCoordinatorsOnceMoreAfterALongSilence(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		r := newRig()
+		r.Obey(r.now, &pb.Order{Epoch: 1, Stay: new(true)})
+		r.silent = time.Minute
+		r.Leave(r.now)
+		if r.now = r.now.Add(2 * time.Second); r.Part(r.now).IsOver() {
+			t.Fatal("it gives up before it can have dialled again")
+		}
+		if returns {
+			r.silent = 0
+		}
+		if r.now = r.now.Add(2 * time.Second); r.Part(r.now).IsOver() == returns {
+			t.Errorf("it is %v, and a coordinator's return is %v", r.Part(r.now), returns)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -90,18 +91,30 @@ func (c *Core) send(now time.Time) (sent bool, wake time.Time) {
 }
 
 func (c *Core) sendChunks(now time.Time, flow *pacing.Flow) {
-	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) { return c.nextFrame(now, flow, buffer) })
+	fillerBytes := 0
+	bytes := c.links.Write(flow.To, flow.WriteBytes(), func(buffer []byte) (wire.Frame, bool) {
+		f, ok := c.nextFrame(now, flow, buffer)
+		if ok && f.Kind == wire.Filler {
+			fillerBytes += len(f.Payload)
+		}
+		return f, ok
+	})
 	if bytes == 0 {
 		return
 	}
 	c.Sender.Sent(now, flow, bytes)
 	if flow.Load == pacing.Round {
-		c.Station.NoteSent(bytes)
+		c.Station.NoteSent(bytes - fillerBytes)
 	}
 }
 
+// fills reports whether a neighbour is to get filler now. A parcel that can leave tries the uplink just as well.
 func (c *Core) fills(now time.Time, to uint64) bool {
-	return c.config.Filler != nil && c.Sender.Fills(now, to)
+	if c.config.Filler == nil || !c.Sender.Fills(now, to) {
+		return false
+	}
+	turn, _ := c.Station.Next(now, c.links.CanSend)
+	return turn == nil
 }
 
 func (c *Core) nextFrame(now time.Time, flow *pacing.Flow, buffer []byte) (wire.Frame, bool) {
@@ -117,6 +130,12 @@ func (c *Core) nextFrame(now time.Time, flow *pacing.Flow, buffer []byte) (wire.
 		return wire.Frame{Kind: wire.Filler, Payload: c.config.Filler}, true
 	}
 	return f, ok
+}
+
+// Unstashed takes a parcel that the station has called for from its stash, or nil if that is lost.
+func (c *Core) Unstashed(now time.Time, ticket worker.Ticket, data []byte) {
+	c.Station.Unstashed(now, ticket, data)
+	c.settleStation()
 }
 
 // TickStation is the station's clock, which may stop once it is not busy.

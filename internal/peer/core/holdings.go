@@ -150,6 +150,8 @@ type attendance struct {
 	missed   uint64
 }
 
+func (a *attendance) isUnbegun() bool { return a.open == 0 && a.endedAt.IsZero() }
+
 // note counts no aborted step, which shows nothing of whether others have the state.
 func (a *attendance) note(receipt *pb.Receipt) {
 	if receipt.Aborted == "" {

@@ -14,6 +14,8 @@ const (
 	PartingPatience = time.Minute
 	// It also gives up when no coordinator has spoken for longer than a takeover takes. One that calls the roll will soon lead.
 	partingSilence = 10 * time.Second
+	// One may have come back since the peer last dialled, so it waits at least for this long before it gives up.
+	redialTakes = 3 * time.Second
 	// PartEvery is how often Part should be called.
 	PartEvery = 20 * time.Millisecond
 	// GoodbyeTakes is how long a peer runs on after SayGoodbye, so that its last report arrives.
@@ -51,6 +53,7 @@ func (p Presence) IsOver() bool { return p >= Released }
 type departure struct {
 	presence Presence
 	since    time.Time // when it came to that
+	toldAt   time.Time // to finish
 	openedAt time.Time
 	// unadvised is set while the peer has states of an earlier life, and no leader has said whether it should stay.
 	unadvised     bool
@@ -74,13 +77,16 @@ func (c *Core) noteServed(now time.Time, neighbour uint64, f wire.Frame) {
 	c.served[key], c.wantedAt = chunks, now
 }
 
+// IsStaying is false once the peer has been told to finish.
+func (c *Core) IsStaying() bool { return c.presence == Staying }
+
 // IsLeaving reports whether the peer has told the leader not to wait for it.
 func (c *Core) IsLeaving() bool { return c.presence > Finishing }
 
 // Finish has the peer take no more microbatches, and reports whether its trainer may go. Call it until it does.
 func (c *Core) Finish(now time.Time) (isFinished bool) {
 	if c.presence == Staying {
-		c.presence, c.since = Finishing, now
+		c.presence, c.since, c.toldAt = Finishing, now, now
 		c.Station.Leave(now)
 		c.settleStation()
 		if c.Station.HasStake() {
@@ -134,7 +140,7 @@ func (c *Core) isForsaken(now time.Time) bool {
 	} else if heardAt.IsZero() {
 		heardAt = c.openedAt
 	}
-	return now.Sub(heardAt) > partingSilence
+	return now.Sub(heardAt) > partingSilence && now.Sub(c.toldAt) > redialTakes
 }
 
 func (c *Core) awaitAdvice(now time.Time) {

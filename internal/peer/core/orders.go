@@ -13,7 +13,7 @@ import (
 )
 
 const whyIdled = "this peer rests, as steps are faster without its link, or that has yet to be measured. " +
-	"It is put to work as soon as that pays, or its stage needs it"
+	"It is put to work as soon as that pays, or its stage needs it. `swarmweave doctor` says what link would do"
 
 // orders are what the coordinators have last said.
 type orders struct {

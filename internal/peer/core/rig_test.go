@@ -22,7 +22,8 @@ const me, chunkValues = 1, 16
 // A rig is a core whose links take all that it sends, and whose leader is always in touch. The simulator has a world around it.
 type rig struct {
 	*Core
-	now time.Time
+	now    time.Time
+	silent time.Duration // for so long, the leader has not been
 }
 
 func newRig() *rig {
@@ -77,7 +78,7 @@ func (stub) Locate([]*pb.Source_Holder)                         {}
 func (stub) CallBack(time.Time, []*pb.Source_Holder)            {}
 func (stub) Connect(time.Time, []uint64)                        {}
 func (s stub) LastOrderAt() time.Time                           { return s.rig.now }
-func (s stub) LastHeardAt() time.Time                           { return s.rig.now }
+func (s stub) LastHeardAt() time.Time                           { return s.rig.now.Add(-s.rig.silent) }
 func (stub) IsLedgerOld() bool                                  { return false }
 func (stub) Wake(Signal)                                        {}
 func (stub) Obeying(*pb.Order)                                  {}

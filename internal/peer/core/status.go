@@ -19,6 +19,7 @@ func (c *Core) Status(now time.Time) *trainer.Status {
 	c.State.ShowEdition(now, status)
 	status.CountedSteps, status.CountedWeight = c.countedSteps, c.countedWeight
 	status.TrainerAwayS, status.TrainerMissedSteps = c.State.Away(now).Seconds(), c.State.attendance.missed
+	status.AwaitsTrainer, status.StateOnDisk = c.State.attendance.isUnbegun(), c.State.HasStateOnDisk()
 	if c.archive != nil {
 		for _, h := range c.archive.stages {
 			status.TrainerAwayS = max(status.TrainerAwayS, h.Away(now).Seconds())
@@ -37,6 +38,7 @@ func (c *Core) Status(now time.Time) *trainer.Status {
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed()-int(s.Aggregators), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Alignment, status.LearningRateFactor, status.NeedsLoss = s.Layout.Alignment(), known(s.LearningRateFactor), s.NeedsLoss
+	status.Protocol = int(s.Protocol)
 	mine, _ := s.Seat(c.config.ID)
 	status.Bits, status.ResultBits = s.Codings[mine].MeanBits(), view.WholeBits(s.ResultBits)
 	if c.Member.IsPast(s.Step) {

@@ -31,7 +31,7 @@ type Answer struct {
 
 // MostTasks is how many a trainer may have at once. One that copies beside its computing is given tasks ahead, so that it never
 // waits for an input or an output to be coded. It gets no more than that takes, since a task that it has cannot go to a quicker peer.
-func (r Request) MostTasks() int { return 12 * max(1, r.Trainers) }
+func (r Request) MostTasks() int { return trainer.MostTasksAhead * max(1, r.Trainers) }
 
 // IsSeated reports whether the call's trainer is at the station, which shows the leader its sketch.
 func (c *Call) IsSeated() bool { return c.sitting != nil }
@@ -128,7 +128,10 @@ func (c *Call) Answer(now time.Time, a Answer) {
 	c.unanswered--
 	c.core.Station.MostTasks = c.tasksFor(now, a)
 	c.sitting.Done(now, station.Answer{
-		Result:    worker.Result{Data: a.Output, IsRepeatable: a.Repeatable, IsRefused: a.Refused, IsLeftOut: a.Lost, IsInputBad: a.BadInput},
+		Result: worker.Result{
+			Data: a.Output, IsRepeatable: a.Repeatable, IsRefused: a.Refused, IsLeftOut: a.Lost, IsInputBad: a.BadInput,
+			IsForOtherOutput: a.OtherOutput,
+		},
 		InputSize: a.InputSize, IsWeightless: a.Weightless,
 		Took: time.Duration(min(max(0, a.TookS), now.Sub(c.began).Seconds()) * float64(time.Second)),
 	})

@@ -36,7 +36,8 @@ func measure(row, mean, other []float32) (whole, off spread, fromOther float64) 
 	if n := inEights(len(row)); n > 0 {
 		var s [8]float32
 		// Outside this range, squares may have vanished or overflowed in float32.
-		if measureAVX2(&s, &row[0], &mean[0], &other[0], n); s[0] > 0x1p-80 && s[0] < 0x1p120 {
+		measureAVX2(&s, &row[0], &mean[0], &other[0], n)
+		if s[0] > 0x1p-80 && s[0] < 0x1p120 {
 			whole, off, done = spread{float64(s[0]), float64(s[1]), float64(s[2])}, spread{float64(s[4]), float64(s[5]), float64(s[6])}, n
 			fromOther = float64(s[7])
 		}

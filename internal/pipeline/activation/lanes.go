@@ -125,7 +125,8 @@ func (l *lanes) take(symbols []byte, dither []float32) {
 	for i := n; i < len(symbols); i++ {
 		state := l.states[i&l.last]
 		entry := l.model.bySlot[l.tableFor(i, dither[i])<<slotBits|int32(state%slots)]
-		if state = entry&0xfff*(state>>slotBits) + entry>>12&0xfff; state < leastState {
+		state = entry&0xfff*(state>>slotBits) + entry>>12&0xfff
+		if state < leastState {
 			state, l.at = state<<16|uint32(binary.LittleEndian.Uint16(l.words[l.at:])), l.at+2
 		}
 		l.states[i&l.last], symbols[i] = state, byte(entry>>24)

@@ -65,7 +65,8 @@ func (m *model) fill(table int, chances [escape]float64) {
 	var frequencies [escape + 1]int
 	rest, used := 1.0, 0
 	for symbol, chance := range chances {
-		if frequencies[symbol] = int(float64(chance*slots) + 0.6); frequencies[symbol] > 0 {
+		frequencies[symbol] = int(float64(chance*slots) + 0.6)
+		if frequencies[symbol] > 0 {
 			rest, used = rest-chance, used+frequencies[symbol]
 		}
 	}
@@ -77,7 +78,8 @@ func (m *model) fill(table int, chances [escape]float64) {
 	}
 	start := 0
 	for symbol, frequency := range slices.Backward(frequencies[:]) {
-		if m.bySymbol[table<<8|symbol] = uint32(frequency | start<<12); frequency == 0 || symbol == escape {
+		m.bySymbol[table<<8|symbol] = uint32(frequency | start<<12)
+		if frequency == 0 || symbol == escape {
 			m.bySymbol[table<<8|symbol] = uint32(frequencies[escape]) | isRare
 		}
 		for place := range frequency {

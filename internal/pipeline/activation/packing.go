@@ -74,7 +74,8 @@ func (p *packer) unpack(t *table, r *reader) bool {
 	for rows := range p.blocks(t) {
 		length := p.readBlock(r)
 		for _, i := range rows {
-			if p.take(t.row(i), t.dither(i)); p.at > length {
+			p.take(t.row(i), t.dither(i))
+			if p.at > length {
 				return false
 			}
 		}

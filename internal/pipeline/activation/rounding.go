@@ -274,7 +274,8 @@ func escapes(symbols []byte) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for at := 0; ; at++ {
 			skipped := bytes.IndexByte(symbols[at:], escape)
-			if at += skipped; skipped < 0 || !yield(at) {
+			at += skipped
+			if skipped < 0 || !yield(at) {
 				return
 			}
 		}

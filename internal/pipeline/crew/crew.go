@@ -18,9 +18,9 @@ type Crew struct {
 
 	key   step.Key // with no entry
 	stage int
-	// recorded is what the ledger must have before it takes effect, and stored how many of those states it has.
-	recorded []*pb.Camp
-	stored   int
+	// recorded is what the ledger must have before it takes effect. It has the first stored, and an earlier leader's are the first inherited.
+	recorded          []working
+	stored, inherited int
 	// Since when one trainer has been ready while the step was needed, and half of them.
 	firstReadyAt, halfReadyAt time.Time
 	mannedAt                  time.Time
@@ -35,11 +35,16 @@ type Stint struct {
 
 	// serves and waits are as in its last ask. One that has asked and does neither has gone.
 	hasAsked, serves, waits bool
-	mayWork                 bool // at the last roster
+	cannotRepeat            bool
+	// As of the last roster: it could be given cells, and may begin on the state that it shows.
+	mayWork, isTrusted bool
 
 	isUnshown        bool // it has served without showing a sketch
+	shown            State
+	shownAt          time.Time
+	isAccepted       bool // that state is cleared once the record is stored
 	showing, cleared uint64
-	sketches         []*pb.Sketch // the first that it has shown, and one that differs
+	used             []State
 }
 
 // New takes a key that names no entry.
@@ -61,11 +66,10 @@ func (c *Crew) Hear(id uint64, report *pb.WorkReport) {
 	for _, ask := range report.GetAsks() {
 		switch {
 		case ask.Step != c.key.Step:
-		case ask.Base == nil || (*ask.Base == c.key.Base && int(ask.Stage) == c.stage):
+		case ask.Base == nil || (c.key.Takes(*ask.Base) && int(ask.Stage) == c.stage):
 			stint.hasAsked, stint.serves, stint.waits = true, ask.Serves, ask.Waits
-			stint.noteShowing(ask)
-		case *ask.Base > c.key.Base && int(ask.Stage) == c.stage: // it has applied the step before already
-			stint.hasAsked, stint.waits = true, ask.Serves || ask.Waits
+			stint.cannotRepeat = ask.CannotRepeat
+			c.noteShowing(id, ask)
 		default: // it asked before an abort, and may wait for the step's end without having asked again
 			stint.waits = ask.Waits
 		}
@@ -85,11 +89,11 @@ func (c *Crew) Has(is func(*Stint) bool) bool {
 	return false
 }
 
-// MannedAt is the time of the last roster in which a peer was ready.
+// MannedAt is the time of the last roster in which a peer was ready, and not hung.
 func (c *Crew) MannedAt() time.Time { return c.mannedAt }
 
 // IsReady reports whether the peer could begin at once, as of the last roster.
-func (s *Stint) IsReady() bool { return s.serves && s.mayWork }
+func (s *Stint) IsReady() bool { return s.serves && s.mayWork && s.isTrusted }
 
 // MayWork reports whether it could, or is expected to, soon. It is false of nil.
 func (s *Stint) MayWork() bool { return s != nil && s.mayWork }

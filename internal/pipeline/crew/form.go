@@ -58,12 +58,14 @@ var faults = map[step.Fault]string{
 // Judge takes the worst fault of the peer's seats in a step, or 0.
 func (f *Form) Judge(number uint64, fault step.Fault) {
 	if fault == 0 {
-		if f.soundFor++; f.soundFor >= soundSteps {
+		f.soundFor++
+		if f.soundFor >= soundSteps {
 			f.strikes, f.soundFor = max(0, f.strikes-1), 0
 		}
 		return
 	}
-	if f.strikes, f.soundFor = min(f.strikes+1, mostStrikes), 0; f.strikes > 1 {
+	f.strikes, f.soundFor = min(f.strikes+1, mostStrikes), 0
+	if f.strikes > 1 {
 		f.benchedThrough = number + 1<<(f.strikes-1)
 		f.benchedFor = fmt.Sprintf("%s in step %d, and not for the first time. It works again from step %d", faults[fault], number, f.benchedThrough+1)
 	}
@@ -77,7 +79,8 @@ func (f *Form) whyBenched(number uint64) string {
 }
 
 func (f *Form) noteIdle(now time.Time, why string) {
-	if f.whyIdle, f.idleAt = why, cmp.Or(f.idleAt, now); why == "" {
+	f.whyIdle, f.idleAt = why, cmp.Or(f.idleAt, now)
+	if why == "" {
 		f.idleAt = time.Time{}
 	}
 }

@@ -1,11 +1,11 @@
 package crew
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/step"
@@ -39,6 +39,16 @@ type Peer struct {
 	IsAwaited bool
 	// Probation is how many steps of that it has left.
 	Probation int
+	// Finding is about its stint's unproven state. One that is disputed waits for the archive.
+	Finding alarm.Finding
+}
+
+// astray orders peers by how likely they are to spoil the step.
+func (p Peer) astray() int {
+	if p.Finding == alarm.Outvoted {
+		return math.MaxInt
+	}
+	return p.Probation
 }
 
 // Terms are the same for all of a step's crews.
@@ -101,67 +111,45 @@ func Muster(now time.Time, crews []*Crew, peers [][]Peer, terms Terms) Roster {
 	return r
 }
 
-// lineUp orders a stage, so that those who stand abreast are near each other. Peers behind NAT stand at opposite ends of
-// successive stages' lines, so that they face each other as little as can be.
-func (c *Crew) lineUp(peers []Peer, mixes bool) []Peer {
-	place := func(p Peer) (end, rank int, draw uint64) {
-		if p.IsReachable == (c.stage%2 == 0) {
-			end = 1
-		}
-		if mixes {
-			return 0, 0, scatter(p.Peer, c.key.Step)
-		}
-		return end, p.Rank, p.Peer
-	}
-	return slices.SortedStableFunc(slices.Values(peers), func(a, b Peer) int {
-		endA, rankA, drawA := place(a)
-		endB, rankB, drawB := place(b)
-		return cmp.Or(endA-endB, rankA-rankB, cmp.Compare(drawA, drawB))
-	})
-}
-
-// scatter is a fixed, random-looking order of IDs for each salt.
-func scatter(id, salt uint64) uint64 {
-	x := (id ^ salt*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	return (x ^ x>>31) * 0x94d049bb133111eb
-}
-
 // muster returns a candidate for each peer.
 func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) []step.Candidate {
 	for _, stint := range c.Stints {
-		stint.mayWork = false
+		stint.mayWork, stint.isTrusted = false, false
 	}
 	isExpected, isLate := c.expect(now, line, terms)
-	candidates, leastProbation := make([]step.Candidate, len(line)), math.MaxInt
+	candidates, leastAstray, coming := make([]step.Candidate, len(line)), math.MaxInt, 0
 	for i, p := range line {
 		stint := c.Stints[p.Peer]
-		candidates[i] = step.Candidate{Worker: p.Worker, IsExcused: c.isExcused(p), OnlyWaits: stint.waits}
+		candidates[i] = step.Candidate{Worker: p.Worker, IsExcused: c.isExcused(p), OnlyWaits: stint.waits, CannotRepeat: stint.cannotRepeat}
 		if stint.serves {
 			p.noteArrival(p.Incarnation, c.stage, c.key.Step, isLate)
 		}
 		if !candidates[i].IsExcused && (stint.serves || (isExpected(p) && !isLate)) {
 			candidates[i].Rate, _ = c.capacity(p, terms, usualS)
-			leastProbation = min(leastProbation, p.Probation)
+			leastAstray, coming = min(leastAstray, p.astray()), coming+1
 		}
 	}
 	slowest, hasRegular := math.Inf(1), false
 	for i, p := range line {
 		// One that has gone astray could spoil the step, so it works only if nobody else can.
 		candidate, stint := &candidates[i], c.Stints[p.Peer]
-		candidate.IsExcused = candidate.IsExcused || p.Probation > leastProbation
+		candidate.IsExcused = candidate.IsExcused || p.astray() > leastAstray
 		candidate.IsReserve = p.IsSpare || p.whyBenched(c.key.Step) != ""
-		if stint.mayWork = !candidate.IsExcused && candidate.Rate > 0; stint.mayWork {
+		stint.mayWork = !candidate.IsExcused && candidate.Rate > 0
+		if stint.mayWork {
 			slowest, hasRegular = min(slowest, candidate.Rate), hasRegular || !candidate.IsReserve
 		}
-		if stint.IsReady() {
+		stint.review(now, p.Finding, coming > 1, terms.LongestGrace)
+		if stint.IsReady() && !p.isHung() {
 			c.mannedAt = now
 		}
 		if terms.IsOldest {
-			p.noteIdle(now, c.whyIdle(p, *candidate, terms))
+			p.noteIdle(now, c.whyIdle(p, *candidate))
 		}
 	}
 	for i := range candidates {
-		if candidates[i].IsReserve = candidates[i].IsReserve && hasRegular; terms.Pipeline.EqualMicrobatches {
+		candidates[i].IsReserve = candidates[i].IsReserve && hasRegular
+		if terms.Pipeline.EqualMicrobatches {
 			candidates[i].Rate = min(candidates[i].Rate, slowest)
 		}
 	}
@@ -202,12 +190,16 @@ func (c *Crew) capacity(p Peer, terms Terms, usualS float64) (rate, serviceS flo
 	return min(max(positiveOr(p.Work.GetRate(), rate), leastRate), mostRate), min(serviceS, 1/leastRate)
 }
 
-func (c *Crew) whyIdle(p Peer, candidate step.Candidate, terms Terms) string {
-	// A task that is overdue shows in a peer's rate, and not yet in its usual time. A round takes less than this from a link.
-	const hungBy = 15
-	usual, _ := pipeline.Capacity(terms.Pipeline, c.stage, terms.Stages, positiveOr(p.Work.GetComputeS(), math.Inf(1)), positiveOr(p.Work.GetLink(), p.Link))
+// isHung reports whether its trainer is long overdue with a task. It may still say that it is alive, as when its GPU hangs.
+// Nobody knows how long the first task of one that has not been timed should take.
+func (p Peer) isHung() bool {
+	const leastS, leastMicrobatches = 3, 3
+	return float64(p.Work.GetOverdueS()) > max(leastS, leastMicrobatches*positiveOr(p.Work.GetComputeS(), math.Inf(1)))
+}
+
+func (c *Crew) whyIdle(p Peer, candidate step.Candidate) string {
 	switch {
-	case hungBy*positiveOr(p.Work.GetRate(), usual) < usual:
+	case p.isHung():
 		return "its trainer has frozen, or become far slower"
 	case p.IsOff || p.IsSeated:
 		return ""
@@ -215,6 +207,8 @@ func (c *Crew) whyIdle(p Peer, candidate step.Candidate, terms Terms) string {
 		return p.Hindrance
 	case c.Stints[p.Peer].waits:
 		return "its trainer has come too late for the step"
+	case p.Finding == alarm.Outvoted:
+		return "its weights are not the stage's, so it will reload"
 	case candidate.IsExcused:
 		return "it is on probation, for wrong weights or a step that it has spoilt"
 	case candidate.Rate == 0:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/step"
@@ -39,7 +40,8 @@ func TestWhoWorksAndAtWhichRate(t *testing.T) {
 		"a spare":                     {func(p []crew.Peer) { p[0].IsSpare = true }, []float64{0, 1, 1}},
 		"a spare that is left alone":  {func(p []crew.Peer) { p[0].IsSpare, p[1].IsOff, p[2].Hindrance = true, true, "no memory" }, []float64{1, 0, 0}},
 		"the least probation":         {func(p []crew.Peer) { p[0].Probation, p[1].Probation, p[2].IsOff = 4, 2, true }, []float64{0, 1, 0}},
-		"a state that is too new":     {func(p []crew.Peer) { p[0].Work.Asks[0].Base = new(uint64(29)) }, []float64{0, 1, 1}},
+		"weights that are outvoted":   {func(p []crew.Peer) { p[0].Finding, p[1].Probation, p[2].Probation = alarm.Outvoted, 2, 2 }, []float64{0, 1, 1}},
+		"those, and nobody else":      {func(p []crew.Peer) { p[0].Finding, p[1].IsOff, p[2].IsOff = alarm.Outvoted, true, true }, []float64{1, 0, 0}},
 		"one fence, two, and old two": {func(p []crew.Peer) { strike(p[0], 28); strike(p[1], 26, 27); strike(p[2], 25, 26) }, []float64{1, 0, 1}},
 	} {
 		var rates []float64
@@ -58,7 +60,8 @@ func TestWhoWorksAndAtWhichRate(t *testing.T) {
 func TestAFrozenTrainerIsShownBeforeItIsFenced(t *testing.T) {
 	var peers []crew.Peer
 	muster(&pb.Pipeline{}, func(p []crew.Peer) {
-		peers, p[0].IsSeated, p[0].Work.Rate, p[1].Work.Rate, p[2].Work.ComputeS = p, true, 0.05, 0.1, 0
+		peers, p[0].IsSeated, p[0].Work.OverdueS, p[1].Work.OverdueS = p, true, 3.1, 2.9
+		p[2].Work.ComputeS, p[2].Work.OverdueS = 0, 100
 	})
 	for i, p := range peers {
 		if why := p.WhyIdle(time.Unix(1e9+3, 0)); (why != "") != (i == 0) || p.WhyIdle(time.Unix(1e9+2, 0)) != "" {

@@ -3,6 +3,7 @@ package crew
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
@@ -27,8 +28,8 @@ func (p *parcels) add(s *pb.Sighting) {
 	}
 }
 
-// WhoStalls returns the seat that has had the most parcels for which no neighbour has had one from it, if any has.
-func WhoStalls(holders []Holder) (suspect Holder, isFound bool) {
+// sentBy counts, by peer, the parcels that its neighbours have had from it.
+func sentBy(holders []Holder) map[uint64]parcels {
 	sent, isHeard := map[uint64]parcels{}, map[step.Worker]bool{}
 	for _, witness := range holders {
 		for _, sighting := range witness.Sightings {
@@ -39,13 +40,45 @@ func WhoStalls(holders []Holder) (suspect Holder, isFound bool) {
 		}
 		isHeard[witness.Worker] = true
 	}
-	most := 0.0
+	return sent
+}
+
+// WhoStalls returns the seat that has had the most parcels for which no neighbour has had one from it, if any has.
+func WhoStalls(holders []Holder) (suspect Holder, isFound bool) {
+	sent, most := sentBy(holders), 0.0
 	for _, h := range holders {
 		if kept := h.keeps(sent[h.Peer]); h.Fault == 0 && h.Owed > 0 && kept > most {
 			suspect, most = h, kept
 		}
 	}
 	return suspect, most > 0
+}
+
+// A Backlog times the seat that keeps the most parcels, while others of its stage have nothing left to do or to send.
+// Its cells may all be counted, so that it has none to shed, while their parcels trickle through an uplink that has collapsed.
+type Backlog struct {
+	seat, sent int // as the timing began
+	since      time.Time
+}
+
+// WhoTrickles returns that seat if its parcels would take longer than some time, and than the others would for all its cells.
+func (b *Backlog) WhoTrickles(now, openedAt time.Time, holders []Holder, least time.Duration) (suspect Holder, isFound bool) {
+	suspect, isFound = WhoStalls(holders)
+	sent, idleCells := sentBy(holders), 0
+	for _, h := range holders {
+		if h.Stage == suspect.Stage && h.Fault == 0 && h.Left+h.Queued == 0 && h.keeps(sent[h.Peer]) <= 0 {
+			idleCells += h.Owed
+		}
+	}
+	own := sent[suspect.Peer]
+	if !isFound || idleCells == 0 || b.seat != suspect.Number {
+		*b = Backlog{suspect.Number, own.activations + own.gradients, now}
+		return suspect, false
+	}
+	timed, passedOn := now.Sub(b.since), max(0.5, float64(own.activations+own.gradients-b.sent))
+	repairS := b.since.Sub(openedAt).Seconds() * float64(suspect.Owed) / float64(idleCells)
+	// One whose receiver holds it back has nothing queued.
+	return suspect, suspect.Queued > 1 && timed > least/2 && timed.Seconds()*suspect.keeps(own)/passedOn > max(least.Seconds(), repairS)
 }
 
 // keeps counts what has gone into a seat and not come out. A first stage's gradients end in its sum. It needs no parcel to

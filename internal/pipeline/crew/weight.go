@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/commonweal/swarmweave/internal/voice"
 )
 
 // A Blame is for a weight that has made the stages' totals differ.
@@ -14,7 +16,7 @@ type Blame struct {
 
 // A Worker is a member of a step whose stages' weights differ.
 type Worker struct {
-	ID                   uint64
+	ID, Person           uint64
 	Stage                int
 	Weight, Microbatches float64
 	// Blame is set in a suspect.
@@ -34,11 +36,19 @@ func WhoMisweighed(stages [][]Worker) (suspects []Worker) {
 		return nil
 	}
 	slices.SortStableFunc(workers, func(a, b Worker) int { return cmp.Compare(worth(a), worth(b)) })
-	usual := worth(workers[(len(workers)-1)/2])
+	var worths voice.Words
+	for _, w := range workers {
+		worths.Add(w.Person, worth(w))
+	}
+	usual := worths.Lower()
+	var alike voice.Poll
+	for _, w := range workers {
+		alike.Add(w.Person, weighAlike(worth(w), usual))
+	}
 	suspects = slices.DeleteFunc(slices.Clone(workers), func(w Worker) bool { return weighAlike(worth(w), usual) })
 	// An honest microbatch of another weight shows in every stage. Half of them may hide a short one, so a tie proves only a heavy worker false.
 	sound := len(stages) - len(totalsOf(suspects))
-	if len(suspects) > 0 && 2*len(suspects) < len(workers) && (2*sound > len(stages) || (2*sound == len(stages) && worth(suspects[0]) > usual)) {
+	if len(suspects) > 0 && alike.Most() && (2*sound > len(stages) || (2*sound == len(stages) && worth(suspects[0]) > usual)) {
 		for i := range suspects {
 			suspects[i].Blame = &Blame{}
 		}

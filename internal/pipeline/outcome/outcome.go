@@ -40,7 +40,8 @@ func Join(step, last []*pb.Receipt) {
 		}
 	}
 	for stage, r := range step {
-		if r.Norm = norm; furthest != nil {
+		r.Norm = norm
+		if furthest != nil {
 			r.Rollbacks = checkpoint.Rollbacks(last[stage].GetRollbacks()).With(furthest)
 		}
 		r.History = history.Extend(last[stage].GetHistory(), r)

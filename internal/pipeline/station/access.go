@@ -80,23 +80,3 @@ func (t *transport) heed(now time.Time, n *neighbour, grant float32) {
 	n.granted = float64(grant)
 	n.readyAt = pacing.Rescale(now, n.readyAt, was/t.rateTo(n))
 }
-
-// spareLink is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
-// little, and more would make it the last of its round. The margin is for that, as the whole run waits for a round.
-func (s *Station) spareLink() float64 {
-	const margin, least = 1.3, 0.1
-	if !s.Pipeline().Overlap || s.usualRate == 0 {
-		return s.link()
-	}
-	roundS := max(s.roundBytes[0], s.roundBytes[1]) / s.access.Up
-	flowS := float64(s.Pipeline().Microbatches) / s.usualRate
-	return s.link() * max(least, 1-margin*roundS/flowS)
-}
-
-// noteRate follows the pipeline's rate slowly. That rests on the links that stations offer, so the two would chase each other.
-func (t *transport) noteRate(rate float32) {
-	const memory = 0.9
-	if pipeline.IsPositive(rate) {
-		t.usualRate = memory*cmp.Or(t.usualRate, float64(rate)) + (1-memory)*float64(rate)
-	}
-}

@@ -52,7 +52,8 @@ func (t *transport) assemble(n *neighbour, f wire.Frame) (isWhole bool) {
 	if chunk == 0 {
 		a.head = head
 	}
-	if a.missing--; a.missing > 0 {
+	a.missing--
+	if a.missing > 0 {
 		return false
 	}
 	delete(n.arriving, slot)
@@ -80,6 +81,7 @@ func (t *transport) deliver(n *neighbour, slot worker.Slot, a *assembly) {
 	}
 	if isTaken := t.worker.Receive(p); isTaken {
 		t.sightings.count(p)
+		t.receivedSizes.note(p.IsGradient, len(p.Data))
 	}
 }
 

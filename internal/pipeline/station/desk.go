@@ -154,6 +154,7 @@ func (d *Sitting) serves() bool {
 
 func (d *Sitting) ask() *pb.Ask {
 	ask := &pb.Ask{Step: d.step, Serves: d.serves() && !d.station.isLeaving, Sketch: d.Sketch}
+	ask.CannotRepeat = !d.Repeats && !d.Contributes && (d.seat != 0 || ask.Serves)
 	ask.Waits = d.waits && !ask.Serves
 	if d.State != nil {
 		ask.Base, ask.Stage = new(d.State.Step), d.State.Stage
@@ -196,7 +197,8 @@ func (d *Sitting) review() {
 
 // Rise ends the request. Its sum is gone with it, unless the trainer is now to hand that in once.
 func (d *Sitting) Rise(now time.Time) Tally {
-	if d.hasRisen, d.station.hasNews = true, true; d.Contributes || !d.isCutTold {
+	d.hasRisen, d.station.hasNews = true, true
+	if d.Contributes || !d.isCutTold {
 		d.cut = nil
 	}
 	d.waits = d.cut != nil
@@ -210,7 +212,7 @@ func (s *Station) ability(key step.Key) worker.Ability {
 	d, a, schedule := s.SittingAt(key.Step), s.At(key.Step), s.member.Schedule()
 	switch {
 	case d == nil || a == nil || schedule == nil || !d.serves() || !d.IsCleared() || (a.Sketched && d.Sketch == nil):
-	case d.State != nil && (d.State.Step != key.Base || d.State.Stage != a.Stage):
+	case d.State != nil && (!key.Takes(d.State.Step) || d.State.Stage != a.Stage):
 	case key.Step == schedule.Step && key.Plan == schedule.Plan:
 		return worker.Contributes
 	case key.Step == schedule.Step+1:

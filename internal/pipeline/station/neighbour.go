@@ -50,6 +50,7 @@ type neighbour struct {
 	// Its own grant, in bytes a second, or 0, and when that has room for more.
 	granted float64
 	readyAt time.Time
+	quota   quota
 
 	window      window
 	unconfirmed []*sending // these have left for it, and may not have arrived
@@ -91,7 +92,8 @@ func (t *transport) meetStranger(now time.Time, id step.Worker) *neighbour {
 
 // link takes the way to a neighbour that an order names, and reports whether that is new.
 func (n *neighbour) link(own *ecdh.PrivateKey, way *pb.Neighbour) (isNew bool) {
-	if isNew = !n.isLinked || n.hop != way.Hop; isNew {
+	isNew = !n.isLinked || n.hop != way.Hop
+	if isNew {
 		// A greeting tells a neighbour behind a relay that its requests can be read now.
 		n.unheard, n.urgent = 0, way.Hop != n.Peer
 	}

@@ -33,7 +33,8 @@ func (t *transport) beat(now time.Time, n *neighbour) {
 }
 
 func (t *transport) writeNote(now time.Time, n *neighbour, requests []worker.Request, areRepeats bool) {
-	if n.urgent = false; !n.hasWay() {
+	n.urgent = false
+	if !n.hasWay() {
 		return
 	}
 	t.notes++

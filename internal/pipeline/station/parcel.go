@@ -28,22 +28,26 @@ type sending struct {
 	sentAt time.Time
 	// followedBy is the first note that was written well after the last chunk.
 	followedBy uint64
+	isCalled   bool // from the stash
 }
 
 func chunks(sizeBytes int) int { return max(1, (sizeBytes+chunkBytes-1)/chunkBytes) }
 
 func (p *sending) isAllSent() bool { return p.sent == chunks(len(p.Data)) }
 
-// enqueue puts a parcel behind those of its step, or in the place of one that it repeats.
+// enqueue keeps the oldest microbatch first. So gradients pass the activations that wait, and a run of microbatches that lags
+// is served before one that leads. A parcel takes the place of one that it repeats.
 func (t *transport) enqueue(parcel worker.Parcel) {
+	t.sentSizes.note(parcel.IsGradient, len(parcel.Data))
 	t.parcels = t.parcels%math.MaxInt32 + 1
 	p := &sending{Parcel: parcel, to: t.meet(parcel.To.Worker), serial: t.parcels}
+	t.stash.isInUse = t.stash.isInUse || p.isInStash()
 	if i := slices.IndexFunc(t.outbox, func(earlier *sending) bool { return parcel.Repeats(earlier.Parcel) }); i >= 0 {
 		t.outbox[i] = p
 		return
 	}
 	i := len(t.outbox)
-	for i > 0 && t.outbox[i-1].Step > p.Step {
+	for i > 0 && p.Precedes(t.outbox[i-1].Parcel) {
 		i--
 	}
 	t.outbox = slices.Insert(t.outbox, i, p)
@@ -56,7 +60,7 @@ func (t *transport) HasParcel() bool { return len(t.uplink.queues) > 0 || len(t.
 type Turn struct{ queue, parcel int }
 
 // Next finds a turn on one of the connections that have room. If there is none, wake says when to ask again, or is zero if only
-// an event can help. Parcels leave one after another as far as their grants allow, since two that share a link both arrive late.
+// an event can help. A neighbour that is behind its quota goes first, and otherwise the oldest parcel.
 func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Turn, wake time.Time) {
 	if i := slices.IndexFunc(t.uplink.queues, func(q *queue) bool { return hasRoom(q.to) }); i >= 0 {
 		return &Turn{queue: i, parcel: -1}, wake
@@ -64,17 +68,19 @@ func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Tu
 	var blocked []*neighbour
 	for i, p := range t.outbox {
 		switch n := p.to; {
-		case slices.Contains(blocked, n):
+		case p.isInStash() || slices.Contains(blocked, n):
 			continue
 		case !n.hasWay() || n.isWindowFull() || !hasRoom(n.hop):
 		case !n.readyAt.After(now):
-			return &Turn{queue: -1, parcel: i}, time.Time{}
+			if turn == nil || n.quota.isMoreOverdue(now, t.outbox[turn.parcel].to.quota) {
+				turn = &Turn{queue: -1, parcel: i}
+			}
 		case wake.IsZero() || n.readyAt.Before(wake):
 			wake = n.readyAt
 		}
 		blocked = append(blocked, p.to)
 	}
-	return nil, wake
+	return turn, wake
 }
 
 // Take returns a turn's write, of about so many bytes.
@@ -88,6 +94,7 @@ func (t *transport) Take(now time.Time, turn *Turn, aboutBytes int) Write {
 		p.Data, p.sentAt = nil, now
 		t.outbox = slices.Delete(t.outbox, i, i+1)
 		p.to.unconfirmed = append(slices.DeleteFunc(p.to.unconfirmed, func(earlier *sending) bool { return p.Repeats(earlier.Parcel) }), p)
+		t.callStashed()
 	}
 	if p.to.urgent {
 		t.writeNote(now, p.to, nil, false)
@@ -115,6 +122,7 @@ func (t *transport) pack(now time.Time, p *sending, aboutBytes int) Write {
 		w.add(wrapped)
 		n.noteSent(wireBytes(wrapped))
 	}
+	n.quota.spend(now, float64(w.bytes)/float64(max(1, w.bytes, len(p.Data))), t.usualRate)
 	if earliest := now.Add(-burst); n.readyAt.Before(earliest) {
 		n.readyAt = earliest
 	}

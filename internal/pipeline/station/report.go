@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/step/message"
 )
 
@@ -30,17 +29,9 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 	}
 	report.Idle, report.Leaving, report.SealKey = s.trainer.isIdle, s.isLeaving, s.sealKey.PublicKey().Bytes()
 	report.ComputeS, report.Link = float32(s.trainer.steadyS), float32(s.link())
+	report.OverdueS = float32(s.trainer.overdueS(now))
 	if computeS := s.trainer.computeS(now); computeS > 0 && s.place != nil { // before its first step, the leader knows better what a stage asks of a link
-		rate, _ := s.capacity(computeS)
-		report.Rate = float32(rate * (1 - s.trainer.failing))
+		report.Rate = float32(s.capacity(computeS) * (1 - s.trainer.failing))
 	}
 	return report
-}
-
-// capacity is as in pipeline.Capacity. Until the peer has had a step, only its trainer counts.
-func (s *Station) capacity(computeS float64) (rate, serviceS float64) {
-	if s.place == nil || s.Pipeline() == nil {
-		return 1 / computeS, computeS
-	}
-	return pipeline.Capacity(s.Pipeline(), int(s.place.Stage), int(s.place.Shape.GetStages()), computeS, s.spareLink())
 }

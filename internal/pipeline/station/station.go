@@ -115,9 +115,11 @@ func (s *Station) obey(now time.Time, old *pb.WorkOrder) (isNew bool) {
 	isNew = s.follow(now, order, s.order)
 	for _, a := range s.order.Steps {
 		wasOpen := slices.ContainsFunc(old.GetSteps(), func(was *pb.Assignment) bool { return was.Key.Entry == a.Key.Entry })
-		if s.place = a; !wasOpen {
+		s.place = a
+		if !wasOpen {
 			s.trainer.turn()
 			s.turn(s.order.Rate)
+			s.noteSpareShare()
 			isNew = true
 		}
 	}
@@ -133,7 +135,9 @@ func (s *Station) beginAnew() {
 			d.void(anew)
 		}
 	}
-	if s.worker = worker.New(s.self, s.worker.Config); s.isLeaving {
+	s.stash.follow(step.Order{})
+	s.worker = worker.New(s.self, s.worker.Config)
+	if s.isLeaving {
 		s.worker.Leave()
 	}
 }
@@ -141,7 +145,8 @@ func (s *Station) beginAnew() {
 // Receive takes a frame from a connection to the peer hop. It does not keep the payload.
 // It reports whether there may be anything new to do.
 func (s *Station) Receive(now time.Time, hop uint64, f wire.Frame) (isNews bool) {
-	if isNews = s.receive(now, hop, f); isNews {
+	isNews = s.receive(now, hop, f)
+	if isNews {
 		s.settle(now)
 	}
 	return isNews

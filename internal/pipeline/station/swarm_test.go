@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/step/message"
 	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 const (
@@ -32,10 +33,14 @@ type swarm struct {
 	relay *Station // if there is one, all frames cross it
 
 	plan, decided uint64
+	values        int                                // of a vector
 	delivered     map[step.Key][][]step.Contribution // by stage
 	fences        []step.Fault
 	latency       time.Duration
 	flying        []flight
+	// rate is the pipeline's, as orders have it. An uplink carries so many bytes a second, or any number if that is 0.
+	rate, uplink float64
+	freeAt       map[*Station]time.Time
 	// tamper may change a frame, or drop it.
 	tamper    func(hop uint64, f *wire.Frame) (arrives bool)
 	isGarbled bool // so inputs may be wrong
@@ -73,7 +78,7 @@ type node struct {
 func newSwarm(t testing.TB, shape step.Shape, each int) *swarm {
 	w := &swarm{
 		t: t, now: time.Unix(1e9, 0), shape: shape, plan: 1, latency: 2 * instant, delivered: map[step.Key][][]step.Contribution{},
-		queue: step.New(step.Config{Depth: 1, Patience: time.Minute}, 0, 1),
+		queue: step.New(step.Config{Depth: 1, Patience: time.Minute}, 0, 1), freeAt: map[*Station]time.Time{},
 	}
 	for i := range shape.Stages * each {
 		w.nodes = append(w.nodes, w.newNode(uint64(i+1), 1, i/each))
@@ -89,7 +94,7 @@ func (w *swarm) newNode(id, life uint64, stage int) *node {
 }
 
 func (w *swarm) Schedule() *allreduce.Schedule {
-	return &allreduce.Schedule{Schedule: &pb.Schedule{Plan: w.plan, Step: w.decided + 1}}
+	return &allreduce.Schedule{Schedule: &pb.Schedule{Plan: w.plan, Step: w.decided + 1}, Layout: vector.Layout{Values: w.values}}
 }
 func (w *swarm) IsPast(number uint64) bool { return number <= w.decided }
 func (w *swarm) IsAwaited(step.Key) bool   { return true }
@@ -206,6 +211,7 @@ func (w *swarm) lead() {
 
 func (w *swarm) order(n *node) *pb.WorkOrder {
 	order := message.FromOrder(w.queue.Order(n.self))
+	order.Rate = float32(w.rate)
 	order.Window, order.Pipeline = 8, &pb.Pipeline{Microbatches: uint32(w.shape.Microbatches), ActivationBytes: parcelBytes}
 	for _, other := range w.nodes {
 		if w.relay != nil {
@@ -221,8 +227,11 @@ func (w *swarm) send(s *Station) {
 	}
 	for {
 		var write Write
-		if turn, _ := s.Next(w.now, func(uint64) bool { return true }); turn != nil {
+		if turn, _ := s.Next(w.now, func(uint64) bool { return true }); turn != nil && !w.freeAt[s].After(w.now) {
 			write = s.Take(w.now, turn, chunkBytes)
+		}
+		if w.uplink > 0 && write.bytes > 0 {
+			w.freeAt[s] = w.now.Add(time.Duration(float64(write.bytes) / w.uplink * float64(time.Second)))
 		}
 		for _, f := range write.Frames {
 			if f.Kind != wire.Note && f.Chunk == 0 && s != w.relay {

@@ -117,8 +117,11 @@ func (d *Sitting) Done(now time.Time, answer Answer) {
 		d.give(now, back)
 		return
 	}
-	d.count(task, answer, isVoid)
-	if s.worker.Done(task.Task, answer.Result); answer.IsRefused {
+	if isVoid || task.Kind != worker.Backward || !answer.IsForOtherOutput {
+		d.count(task, answer, isVoid)
+	}
+	s.worker.Done(task.Task, answer.Result)
+	if answer.IsRefused {
 		d.void(refused)
 	}
 }

@@ -65,7 +65,8 @@ func (s *speed) time(pass Pass, tookS float64) {
 	if pass != Backward {
 		return
 	}
-	if s.steadyS = longMemory*cmp.Or(s.steadyS, s.timedS()) + (1-longMemory)*s.timedS(); m.tasks <= warmUp {
+	s.steadyS = longMemory*cmp.Or(s.steadyS, s.timedS()) + (1-longMemory)*s.timedS()
+	if m.tasks <= warmUp {
 		s.steadyS = min(s.steadyS, s.timedS())
 	} else {
 		s.bestS = min(cmp.Or(s.bestS, s.steadyS), s.steadyS)
@@ -78,7 +79,8 @@ func (s *speed) time(pass Pass, tookS float64) {
 // note takes whether a task was given up.
 func (s *speed) note(isLeftOut bool) {
 	const memory, mostFailing = 0.9, 0.98
-	if s.failing *= memory; isLeftOut {
+	s.failing *= memory
+	if isLeftOut {
 		s.failing = min(mostFailing, s.failing+1-memory)
 	}
 }
@@ -89,7 +91,8 @@ func (s *speed) note(isLeftOut bool) {
 // as quick as it has ever been, and ever more rarely. One that has always been slow gains nothing by that.
 func (s *speed) turn() {
 	const longestRetry = 64
-	if s.unused++; s.unused <= 2+s.retryAfter || s.timedS() <= 2*s.bestS*(1-s.failing) {
+	s.unused++
+	if s.unused <= 2+s.retryAfter || s.timedS() <= 2*s.bestS*(1-s.failing) {
 		return
 	}
 	s.unused, s.retryAfter = 0, min(longestRetry, 2*s.retryAfter+1)
@@ -97,19 +100,24 @@ func (s *speed) turn() {
 	s.steadyS, s.failing = s.bestS, s.failing/2
 }
 
-// computeS is timedS, but a task that is overdue shows a slowdown before it ends. An update may hold one up in each step.
-func (t *trainer) computeS(now time.Time) float64 {
-	const leastGrace, mostExponent = 500 * time.Millisecond, 10
+// overdueS is 0 unless a task is. An update may hold one up in each step.
+func (t *trainer) overdueS(now time.Time) float64 {
+	const leastGrace = 500 * time.Millisecond
 	if len(t.tasks) == 0 {
-		return t.timedS()
+		return 0
 	}
-	pass := t.tasks[0].pass
-	overdueS := (now.Sub(t.busyAt) - max(leastGrace, t.longestWait*3/2)).Seconds() - t.passes[pass].seconds()
+	return max(0, (now.Sub(t.busyAt)-max(leastGrace, t.longestWait*3/2)).Seconds()-t.passes[t.tasks[0].pass].seconds())
+}
+
+// computeS is timedS, but a task that is overdue shows a slowdown before it ends.
+func (t *trainer) computeS(now time.Time) float64 {
+	const mostExponent = 10
+	overdueS := t.overdueS(now)
 	switch {
 	case overdueS <= 0:
 		return t.timedS()
 	case t.timedS() == 0:
-		return overdueS / passShares[pass]
+		return overdueS / passShares[t.tasks[0].pass]
 	}
 	return t.timedS() * math.Exp(min(mostExponent, overdueS/max(memoryS, t.timedS())))
 }

@@ -24,7 +24,8 @@ type trainer struct {
 
 // meet is for each request. One that is the only one may be another trainer's.
 func (t *trainer) meet(isOnly bool) {
-	if t.quiet = 0; isOnly {
+	t.quiet = 0
+	if isOnly {
 		t.beats = false
 	}
 }
@@ -40,7 +41,7 @@ func (t *trainer) takeBack(now time.Time, i int, answer Answer) *given {
 	task, waited := t.tasks[i], max(0, now.Sub(t.busyAt))
 	t.tasks, t.busyAt, t.longestWait = slices.Delete(t.tasks, i, i+1), now, max(t.longestWait, waited)
 	t.hear()
-	if !answer.IsLeftOut && !answer.IsInputBad && !t.isUntimed { // to give up takes no time
+	if !answer.IsLeftOut && !answer.IsInputBad && !answer.IsForOtherOutput && !t.isUntimed { // to give up takes no time
 		t.time(task.pass, cmp.Or(answer.Took, waited).Seconds())
 	}
 	t.note(answer.IsLeftOut)
@@ -83,7 +84,8 @@ func (s *Station) watchTrainer(passed time.Duration) {
 		t.quiet = 0
 		return
 	}
-	if t.quiet += passed; t.quiet <= t.patience() {
+	t.quiet += passed
+	if t.quiet <= t.patience() {
 		return
 	}
 	t.hear()

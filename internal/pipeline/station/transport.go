@@ -27,19 +27,22 @@ type transport struct {
 	access   pacing.Access
 	downlink pacing.Downlink
 	// roundBytes is what the peer has sent for the open step's round, and for the last.
-	roundBytes [2]float64
+	roundBytes               [2]float64
+	sentSizes, receivedSizes parcelSizes
 
 	version    uint64 // of the worker's order
 	roomBytes  int    // that a parcel usually needs
 	neighbours []*neighbour
-	outbox     []*sending     // the oldest step's first
+	outbox     []*sending     // the oldest microbatch's first
 	waiting    budget.Account // the parcels of others, beyond the few that any station needs
+	stash      stash
 	sightings  sightings
 	letters    []Letter
 
-	notes     uint64 // the number of the last
-	parcels   uint32 // likewise
-	usualRate float64
+	notes      uint64 // the number of the last
+	parcels    uint32 // likewise
+	usualRate  float64
+	spareShare float64 // of the uplink, or 0 for all of it
 }
 
 // A Letter is a small frame that goes out at once.
@@ -72,6 +75,7 @@ func (t *transport) follow(now time.Time, order step.Order, work *pb.WorkOrder) 
 		}
 	}
 	for _, n := range t.neighbours {
+		n.quota.follow(order, n.Worker)
 		if n.isLinked && !linked[n.Worker] {
 			n.isLinked, n.heardAt = false, now
 		}
@@ -80,6 +84,7 @@ func (t *transport) follow(now time.Time, order step.Order, work *pb.WorkOrder) 
 	t.sightings = slices.DeleteFunc(t.sightings, func(s sighting) bool {
 		return !slices.ContainsFunc(order.Steps, func(a step.Assignment) bool { return a.Entry == s.entry })
 	})
+	t.stash.follow(order)
 	t.tidy()
 	return isNew
 }
@@ -88,6 +93,7 @@ func (t *transport) follow(now time.Time, order step.Order, work *pb.WorkOrder) 
 func (t *transport) turn(rate float32) {
 	t.roundBytes = [...]float64{0, t.roundBytes[0]}
 	t.noteRate(rate)
+	t.stash.turn()
 }
 
 // receive reports whether the frame may have brought anything new to do.
@@ -129,11 +135,13 @@ func (t *transport) tick(now time.Time, passed time.Duration) {
 	t.uplink.forget(now)
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *neighbour) bool { return !n.isLinked && now.Sub(n.heardAt) > keptFor })
 	t.grant(passed)
+	t.watchStash(passed)
 	for _, n := range t.neighbours {
 		if !n.isLinked {
 			continue
 		}
-		if n.unheard += passed; n.unheard > cutOffAfter {
+		n.unheard += passed
+		if n.unheard > cutOffAfter {
 			n.unheard = 0
 			t.worker.Shun(n.Peer)
 		}
@@ -147,6 +155,7 @@ func (t *transport) tick(now time.Time, passed time.Duration) {
 // post takes what the worker has to send.
 func (t *transport) post(now time.Time) {
 	t.postAs(now, false)
+	t.callStashed()
 	for _, n := range t.neighbours {
 		if n.urgent && n.isLinked {
 			t.writeNote(now, n, nil, false)

@@ -48,7 +48,8 @@ func (u *uplink) relay(now time.Time, f wire.Frame) {
 // hold counts a sender's bytes in, or out if they are negative.
 func (u *uplink) hold(from uint64, bytes int) {
 	u.held.Add(int64(bytes))
-	if u.heldFor[from] += bytes; u.heldFor[from] == 0 {
+	u.heldFor[from] += bytes
+	if u.heldFor[from] == 0 {
 		delete(u.heldFor, from)
 	}
 }
@@ -61,7 +62,8 @@ func (u *uplink) nextRelayed(now time.Time, i, aboutBytes int) (w Write) {
 		q.frames[0] = wire.Frame{}
 	}
 	u.hold(q.from, -w.bytes)
-	if u.queues = slices.Delete(u.queues, i, i+1); len(q.frames) > 0 {
+	u.queues = slices.Delete(u.queues, i, i+1)
+	if len(q.frames) > 0 {
 		u.queues = append(u.queues, q)
 	} else {
 		delete(u.queueOf, [2]uint64{q.from, q.to})

@@ -1,5 +1,5 @@
 // Package search looks for the cheapest way to put peers into ordered stages. It knows nothing of what makes
-// a layout cheap, so the same search serves the planner's cost model and, for comparison, DT-FM's.
+// a layout cheap.
 package search
 
 import (
@@ -26,7 +26,8 @@ func (c Cost) Compare(other Cost) int {
 }
 
 // A Boundary is what the way between two stages costs, in seconds: for one microbatch there and back, and on its busiest path for all.
-type Boundary struct{ TakesS, BusyS float64 }
+// FearedS is the latter if the paths that have not been measured turn out to be thin.
+type Boundary struct{ TakesS, BusyS, FearedS float64 }
 
 // An Objective prices a layout piece by piece, so that a move reprices only what it touched.
 // S is whatever it needs to remember of a stage. Its methods are called from several goroutines.

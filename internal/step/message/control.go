@@ -13,7 +13,7 @@ func FromAssignment(a step.Assignment) *pb.Assignment {
 	return &pb.Assignment{
 		Key: FromKey(a.Key), Shape: FromShape(a.Shape), Stage: uint32(a.Stage), Seat: uint32(a.Seat.Number), Granted: a.Granted,
 		Holds: FromCells(a.Holds), Owes: FromCells(a.Owes), Before: each(a.Before, link), After: each(a.After, link),
-		Shed: FromCells(a.Shed), Skip: FromCells(a.Skip), Complete: a.Complete,
+		Shed: FromCells(a.Shed), KeepsBegun: a.KeepsBegun, Complete: a.Complete,
 	}
 }
 
@@ -37,7 +37,7 @@ func ToOrder(m *pb.WorkOrder, peer uint64) step.Order {
 		order.Steps = append(order.Steps, step.Assignment{
 			Key: ToKey(a.Key), Shape: shape, Seat: toSeat(peer, m.Life, a.Seat), Stage: stage, Granted: a.Granted,
 			Holds: cells(a.Holds), Owes: cells(a.Owes), Before: each(a.Before, link), After: each(a.After, link),
-			Advice: step.Advice{Shed: cells(a.Shed), Skip: cells(a.Skip), Complete: a.Complete},
+			Advice: step.Advice{Shed: cells(a.Shed), KeepsBegun: a.KeepsBegun, Complete: a.Complete},
 		})
 	}
 	return order

@@ -47,7 +47,7 @@ func TestMessagesComeBackWhole(t *testing.T) {
 	order := step.Order{To: own.Worker, Version: 13, Steps: []step.Assignment{{
 		Key: key, Shape: shape, Seat: own, Granted: 14, Holds: cells(3, 99), Owes: cells(4),
 		Before: []step.Link{{Seat: other, Cells: cells(5)}}, After: []step.Link{{Seat: other, Cells: cells(6)}},
-		Advice: step.Advice{Shed: cells(7), Skip: cells(8), Complete: true},
+		Advice: step.Advice{Shed: cells(7), KeepsBegun: true, Complete: true},
 	}}}
 	report := step.Report{From: own.Worker, Version: 15, Steps: []step.Account{{
 		Key: key, Seat: 7, Granted: 16, Counted: cells(9), Contributions: sums, Yielded: cells(10), LeftOut: cells(11), Rejected: shares,

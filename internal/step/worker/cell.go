@@ -50,6 +50,7 @@ type kept struct {
 	exists bool
 	trace  Trace
 	data   []byte
+	ticket Ticket // in place of the data, if that is stashed
 	// isSpare says that it is kept for repairs alone, and so counts against the bound.
 	isSpare bool
 }
@@ -127,7 +128,7 @@ func (s *sheet) advance(c *cell) {
 		return
 	}
 	isNeeded := needsBackward || c.isOutputWanted
-	isShed := s.Shed.Has(c.number) || (s.Skip.Has(c.number) && !c.isBegun)
+	isShed := s.Shed.Has(c.number) && (!s.KeepsBegun || !c.isBegun)
 	if (isNeeded && s.isClosed()) || (isShed && s.lacks(c)) {
 		s.yield(c)
 	}
@@ -165,7 +166,7 @@ func (s *sheet) keep(c *cell, side side, parcel kept) {
 	c.kept[side] = parcel
 }
 
-// spare keeps the parcels that no pass is waiting on while there is room, and else lets them go.
+// spare keeps the parcels that no pass is waiting on while there is room, here or in the stash, and else lets them go.
 func (s *sheet) spare(c *cell) {
 	for side := range c.kept {
 		parcel := &c.kept[side]
@@ -175,9 +176,20 @@ func (s *sheet) spare(c *cell) {
 			parcel.isSpare = true
 			s.addKept(len(parcel.data))
 		default:
-			*parcel = kept{}
+			*parcel = s.stash(*parcel)
 		}
 	}
+}
+
+func (s *sheet) stash(parcel kept) kept {
+	if s.worker.Stash == nil {
+		return kept{}
+	}
+	ticket := s.worker.Stash.Put(s.Entry, parcel.data)
+	if ticket == 0 {
+		return kept{}
+	}
+	return kept{exists: true, trace: parcel.trace, ticket: ticket, isSpare: true}
 }
 
 func (s *sheet) addKept(bytes int) {

@@ -48,8 +48,16 @@ type Parcel struct {
 	Awaits bool
 	Trace  Trace
 	Data   []byte
+	// Ticket, unless it is 0, says that the sender must take the Data from its stash, or else call Mislaid.
+	Ticket Ticket
 
-	source int // the sender's cell
+	source int    // the sender's cell
+	rank   uint32 // its microbatch's
+}
+
+// Precedes reports whether a parcel is of an older step than another, or of a microbatch that all stages take sooner.
+func (p Parcel) Precedes(other Parcel) bool {
+	return p.Step < other.Step || (p.Step == other.Step && p.rank < other.rank)
 }
 
 // Repeats reports whether a parcel can stand for an earlier one that has yet to leave. The peer must then send only one of them,
@@ -95,7 +103,8 @@ func (w *Worker) Waiting(entry uint64, from step.Worker) (all, its int) {
 			if c.data == nil {
 				continue
 			}
-			if all++; s.Entry == entry && c.phase == hasInput && c.beside[before].Worker == from {
+			all++
+			if s.Entry == entry && c.phase == hasInput && c.beside[before].Worker == from {
 				its++
 			}
 		}
@@ -183,6 +192,27 @@ func (w *Worker) IsWanted(p Parcel) bool {
 	return s.cellBeside(Route{p.Key, p.To, p.From}, p.source, to) != nil
 }
 
+// Mislaid says that the stash cannot give a parcel back. The request for it is then answered by passes.
+func (w *Worker) Mislaid(p Parcel) {
+	s := w.sheet(p.Key, p.From.Number)
+	if s == nil || s.cells[p.source] == nil {
+		return
+	}
+	c := s.cells[p.source]
+	for _, side := range [...]side{before, after} {
+		if c.kept[side].ticket == p.Ticket {
+			s.keep(c, side, kept{})
+		}
+	}
+	again := Request{Route: Route{p.Key, p.To, p.From}}
+	if p.IsGradient {
+		again.Gradients = []Wanted{{p.source, p.Trace}}
+	} else {
+		again.Outputs = only(p.source)
+	}
+	w.Request(again)
+}
+
 func (w *Worker) eachAwaiting(peer uint64, do func(*sheet, *cell)) {
 	for _, s := range w.sheets {
 		for number := range s.Holds.All() {
@@ -261,6 +291,6 @@ func (s *sheet) send(c *cell, side side, awaits bool) {
 	route, number := s.across(c, side)
 	s.worker.parcels = append(s.worker.parcels, Parcel{
 		Route: route, Cell: number, IsGradient: side == before, Awaits: awaits, Trace: c.kept[side].trace, Data: c.kept[side].data,
-		source: c.number,
+		Ticket: c.kept[side].ticket, source: c.number, rank: step.Rank(c.microbatch),
 	})
 }

@@ -56,6 +56,9 @@ type Result struct {
 	IsLeftOut bool
 	// IsInputBad says the same of the sum and the graph, as the neighbour's parcel was not fit to compute with.
 	IsInputBad bool
+	// IsForOtherOutput says that a Backward task has changed nothing, as its gradient was made for an output unlike the graph's.
+	// One of the two forward passes was not as repeatable as it said.
+	IsForOtherOutput bool
 }
 
 // Next returns the trainer's next task, if there is one. The trainer may have several at once.
@@ -220,6 +223,11 @@ func (s *sheet) endTrip(c *cell) {
 	}
 }
 
+func (s *sheet) drawTrace() Trace {
+	s.draws++
+	return Trace{s.Seat.Number, s.draws}
+}
+
 func (s *sheet) finish(task Task, result Result) {
 	c := s.cells[task.Cell]
 	assert.That(c != nil && c.isWithTrainer(), "a task is answered once, and its cell is held until then")
@@ -229,17 +237,20 @@ func (s *sheet) finish(task Task, result Result) {
 	if task.Kind == Forward && !isVoid {
 		output := c.input
 		if !result.IsRepeatable {
-			s.draws++
-			output = Trace{s.Seat.Number, s.draws}
+			output = s.drawTrace()
 		}
 		c.phase = forwarded
 		s.keep(c, after, kept{exists: true, trace: output, data: result.Data})
 		return
 	}
-	s.endTrip(c)
 	if task.Counts && task.Kind != Forward {
 		s.counting--
 	}
+	if task.Kind == Backward && result.IsForOtherOutput && !isVoid {
+		c.phase, c.kept[after].trace = forwarded, s.drawTrace()
+		return
+	}
+	s.endTrip(c)
 	input := c.input
 	c.phase, c.input = idle, Trace{}
 	if isVoid {

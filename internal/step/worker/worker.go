@@ -21,7 +21,18 @@ type Config struct {
 	Once bool
 	// KeptBytes bounds the parcels that are kept for repairs alone. Those of microbatches under way are always kept.
 	KeptBytes int
+	// Stash, unless it is nil, is offered those that do not fit.
+	Stash Stash
 }
+
+// A Stash holds parcels outside the worker's memory, until their step is over. It may lose any of them.
+type Stash interface {
+	// Put takes a parcel of the step that an entry has opened. It does not block, and returns 0 if it has no room.
+	Put(entry uint64, data []byte) Ticket
+}
+
+// A Ticket names one parcel in a Stash, and never another.
+type Ticket uint64
 
 // A Worker is one incarnation of a peer, through all its steps. It is not safe for concurrent use.
 type Worker struct {

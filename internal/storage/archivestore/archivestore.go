@@ -47,14 +47,8 @@ func (s Store) Results() checkpointstore.Store { return s.store("steps") }
 // Deposits has averages whose steps had yet to commit.
 func (s Store) Deposits() checkpointstore.Store { return s.store("deposits") }
 
-// unvouched has an older release's last states, of stages that ended before anything bore them out. They are only read.
-func (s Store) unvouched() checkpointstore.Store { return s.store("unvouched") }
-
 // Damaged is laid out as the archive's folder is, and has the files that were found damaged. Only a person removes them.
 func (s Store) Damaged() Store { return s.aside("damaged") }
-
-// TooOld is laid out so too, and has what older releases set aside once the ledger's receipts no longer reached back to it.
-func (s Store) TooOld() Store { return s.aside("too-old") }
 
 // Lost is laid out so too, and has the files of steps that a restore, a forced start or a rollback has lost. A restore may bring those back.
 func (s Store) Lost() Store { return s.aside("lost") }

@@ -59,21 +59,6 @@ func (s Store) label() (string, error) {
 	return newest.Name(), nil
 }
 
-// LabelCompanions must come before an archive changes its folder, while that still shows what an older release has left.
-func (s Store) LabelCompanions() error {
-	if exists(s.editionsDir()) {
-		return nil
-	}
-	label, err := s.label()
-	if err == nil && label != "" {
-		err = atomicfile.Write(s.labelPath(), strings.NewReader(label))
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.MkdirAll(s.editionsDir(), 0o700), atomicfile.SyncDir(s.Dir))
-}
-
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
@@ -131,7 +116,8 @@ func (s Store) identify(number uint64, named *pb.Checkpoint_File) *pb.Edition {
 			if file.Edition != number {
 				continue
 			}
-			if edition.Id = cmp.Or(edition.Id, file.EditionId); edition.Id != file.EditionId {
+			edition.Id = cmp.Or(edition.Id, file.EditionId)
+			if edition.Id != file.EditionId {
 				return &pb.Edition{Number: number}
 			}
 		}

@@ -68,7 +68,8 @@ func (s Store) computedStages() map[uint32]bool {
 	stages, folder := map[uint32]bool{}, s.Snapshots()
 	folder.ReadOnly = true
 	for _, file := range folder.Files() {
-		if file.Close(); file.Origin == checkpointstore.Own {
+		file.Close()
+		if file.Origin == checkpointstore.Own {
 			_, err := os.Stat(s.ScriptDir(file.Snapshot.Stage))
 			stages[file.Snapshot.Stage] = err == nil
 		}

@@ -107,7 +107,8 @@ func (s Store) Choose(choice Choice) (Model, error) {
 		model.Doubted = model.firstBeyond(all, func(state *State) bool { return state.Doubt != "" && state.Doubt != wasGivenUp })
 	}
 	_, unread := s.Checkpoints().Since(model.Step + 1)
-	if model.Damaged, model.Damage = s.damage(model, all, records, choice); model.Damage == "" && unread != nil {
+	model.Damaged, model.Damage = s.damage(model, all, records, choice)
+	if model.Damage == "" && unread != nil {
 		model.Damage = fmt.Sprintf("a checkpoint's record cannot be read (%v), so a state may have been passed over", unread)
 	}
 	if model.Stages == nil {
@@ -150,7 +151,8 @@ func (s Store) states(records []*pb.Checkpoint, choice Choice) (all []*State, _ 
 				file.Close()
 				continue
 			}
-			if state.Doubt, all = cmp.Or(folder.doubt, state.Doubt), append(all, state); choice.IsGivenUp(file.Snapshot) {
+			state.Doubt, all = cmp.Or(folder.doubt, state.Doubt), append(all, state)
+			if choice.IsGivenUp(file.Snapshot) {
 				state.Doubt = wasGivenUp
 			}
 		}
@@ -209,7 +211,8 @@ func (s Store) pick(states []*State, stages int, choice Choice) Model {
 		return model
 	}
 	latest := newestOfEach(states, stages)
-	if model.HasLater = latest.IsApart(); model.HasLater && (choice.Latest || latest.Step > model.Step+mostLost) {
+	model.HasLater = latest.IsApart()
+	if model.HasLater && (choice.Latest || latest.Step > model.Step+mostLost) {
 		return latest
 	}
 	return model
@@ -317,7 +320,8 @@ func describeSteps(all []*State, stages int) string {
 	stagesOf := map[uint64][]uint32{}
 	for _, state := range slices.Backward(all) {
 		if at := state.Snapshot; state.Doubt == "" && !slices.Contains(stagesOf[at.Step], at.Stage) {
-			if stagesOf[at.Step] = append(stagesOf[at.Step], at.Stage); len(stagesOf[at.Step]) == stages {
+			stagesOf[at.Step] = append(stagesOf[at.Step], at.Stage)
+			if len(stagesOf[at.Step]) == stages {
 				steps = append(steps, strconv.FormatUint(at.Step, 10))
 			}
 		}

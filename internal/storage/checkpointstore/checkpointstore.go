@@ -142,7 +142,8 @@ func (v Store) open(path string) *File {
 	f := newFile(file, named(filepath.Base(path)))
 	f.store, f.path, f.unopened = v, path, err
 	// Once it is sealed, an older release's name would pass for that of a file which it had borne out.
-	if f.readOrigin(); f.Origin == Fetched && !v.ReadOnly && !strings.Contains(filepath.Base(path), fetchedInName) {
+	f.readOrigin()
+	if f.Origin == Fetched && !v.ReadOnly && !strings.Contains(filepath.Base(path), fetchedInName) {
 		f.unopened = v.Adopt(f, f.Snapshot)
 	}
 	return f
@@ -277,14 +278,17 @@ func (f *File) Inspect() Contents {
 	defer quick.Hurry()()
 	c := Contents{Fingerprint: vector.NewFingerprint(f.Layout)}
 	info, err := f.Stat()
-	if c.Err = cmp.Or(f.unopened, err); c.Err != nil {
+	c.Err = cmp.Or(f.unopened, err)
+	if c.Err != nil {
 		return c
 	}
 	c.Empty = info.Size() == 0
-	if c.Sealed = !c.Empty && info.Size() != f.unsealedSize(); !c.Sealed {
+	c.Sealed = !c.Empty && info.Size() != f.unsealedSize()
+	if !c.Sealed {
 		c.Err = f.readWritten(&c)
 	} else if info.Size() >= f.size() { // Seal cuts off what a fault has added
-		if c.Fingerprint, c.Err = vector.Scan(f, f.Layout, func(int, []byte) error { return nil }); c.Err == nil {
+		c.Fingerprint, c.Err = vector.Scan(f, f.Layout, func(int, []byte) error { return nil })
+		if c.Err == nil {
 			c.Chunks.AddRange(0, f.Layout.Chunks())
 		}
 	}

@@ -36,9 +36,6 @@ const (
 	sketchesSuffix = "-sketches"
 )
 
-// Older releases recorded what spoke for a file beside its sketch, with these endings.
-var olderEndings = []string{".vouched", ".agreed", ".twice", ".alike", ".opposed", ".revoked", ".traced", ".word", ".voided"}
-
 // AsSave is how a peer reports a file that is not Fetched.
 func (f *File) AsSave() *pb.Save { return &pb.Save{Snapshot: f.Snapshot, Sketch: f.Sketch} }
 
@@ -75,22 +72,6 @@ func (f *File) readOrigin() {
 			f.Sketch = sketch
 		}
 	}
-}
-
-// wasBorneOut reads an older release's records. One that cannot be read counts against the file.
-func (f *File) wasBorneOut() bool {
-	isFor := func(ending string) bool {
-		_, err := os.Stat(f.sketchPath() + ending)
-		return err == nil
-	}
-	isAgainst := func(ending string) bool {
-		_, err := os.Stat(f.sketchPath() + ending)
-		return !errors.Is(err, os.ErrNotExist)
-	}
-	wasDoubted := isAgainst("") || strings.Contains(filepath.Base(f.Name()), "doubted-")
-	wasContradicted := !isFor(".agreed") && (isAgainst(".opposed") || isAgainst(".voided"))
-	wasDisowned := !isFor(".twice") && isAgainst(".revoked")
-	return (!wasDoubted || isFor(".vouched")) && !wasContradicted && !wasDisowned
 }
 
 // remove deletes the file. Its records go last, as an older release's may be all that speaks against it.

@@ -32,20 +32,6 @@ var (
 	litterName = regexp.MustCompile(`^(scratch|spill)-\d+\.swarmweave$`)
 )
 
-// Migrate gives the files of 0.2.0 and earlier releases their Suffix.
-func Migrate(dir string) error {
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		if name := entry.Name() + Suffix; resultName.MatchString(name) || litterName.MatchString(name) {
-			err = errors.Join(err, os.Rename(filepath.Join(dir, entry.Name()), filepath.Join(dir, name)))
-		}
-	}
-	return errors.Join(err, atomicfile.SyncDir(dir))
-}
-
 // A Store is a folder of results.
 type Store struct {
 	// Quota, if set before the first New, bounds the folder.
@@ -162,7 +148,8 @@ func (s *Store) createAnywhere(prefix string, sizeBytes int64) (*File, error) {
 	if s.spareDir == "" {
 		s.spareDir, _ = os.MkdirTemp(memoryDir(), "swarmweave-")
 	}
-	if f, _ = create(s.spareDir, prefix, sizeBytes, nil); f == nil {
+	f, _ = create(s.spareDir, prefix, sizeBytes, nil)
+	if f == nil {
 		return nil, err // the disk's, which says more
 	}
 	f.spare = true

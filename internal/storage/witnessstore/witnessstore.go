@@ -24,10 +24,13 @@ import (
 const (
 	inventoryFile = "inventory"
 	piecePrefix   = "piece-"
-	// Receipts are appended to the newest of some numbered segments, and dropped with the oldest.
+	// Receipts are appended to the newest of some segments, and dropped with the oldest. Each is numbered above the last,
+	// and by the step at which it began, if that is higher.
 	segmentPrefix = "receipts-"
 	segments      = 8
 	blockBytes    = 4096
+	// keptSteps is twice what the ledger keeps, and over a day of steps of 11 s, so it reaches a nightly backup.
+	keptSteps = 8192
 )
 
 // A Store may be used by one goroutine that appends, and one that does all else.
@@ -37,9 +40,11 @@ type Store struct {
 	// segment is empty until this life has begun one, as an earlier life's may end in a torn write.
 	segment      string
 	segmentBytes int64
+	segmentStep  uint64
 }
 
-// New returns a store that keeps about so many bytes of receipts. It makes its folder when it first writes.
+// New returns a store that keeps the last keptSteps steps' receipts, or about so many bytes of them.
+// It makes its folder when it first writes.
 func New(dir string, receiptBytes int64) *Store { return &Store{dir: dir, receiptBytes: receiptBytes} }
 
 func (s *Store) path(name string) string { return filepath.Join(s.dir, name) }
@@ -59,16 +64,17 @@ func (s *Store) write(name string, data []byte) error {
 	return atomicfile.Write(s.path(name), bytes.NewReader(data))
 }
 
-// Append returns once some encoded receipts are on the disk.
-func (s *Store) Append(receipts [][]byte) error {
+// Append returns once some encoded receipts are on the disk. The step is the last that the peer has seen.
+func (s *Store) Append(receipts [][]byte, step uint64) error {
 	var data []byte
 	for _, receipt := range receipts {
 		data = protowire.AppendBytes(data, receipt)
 	}
-	if len(data) == 0 || s.segment != "" && s.segmentBytes < s.receiptBytes/segments && s.extend(data) == nil {
+	hasRoom := s.segment != "" && s.segmentBytes < s.receiptBytes/segments && step < s.segmentStep+keptSteps/segments
+	if len(data) == 0 || hasRoom && s.extend(data) == nil {
 		return nil
 	}
-	s.segment, s.segmentBytes = s.makeRoom(), int64(len(data))
+	s.segment, s.segmentBytes, s.segmentStep = s.makeRoom(step), int64(len(data)), step
 	return s.write(s.segment, data)
 }
 
@@ -83,8 +89,8 @@ func (s *Store) extend(data []byte) error {
 }
 
 // makeRoom drops the oldest segments, and names the next.
-func (s *Store) makeRoom() string {
-	var newest uint64
+func (s *Store) makeRoom(step uint64) string {
+	var newest, next uint64
 	var keptBytes int64
 	for _, entry := range slices.Backward(s.list(segmentPrefix)) {
 		var number uint64
@@ -92,12 +98,13 @@ func (s *Store) makeRoom() string {
 		if _, unnamed := fmt.Sscanf(entry.Name(), segmentPrefix+"%x", &number); err != nil || unnamed != nil {
 			continue
 		}
-		if keptBytes += max(info.Size(), blockBytes); newest > 0 && keptBytes > s.receiptBytes-s.receiptBytes/segments {
+		keptBytes += max(info.Size(), blockBytes)
+		if newest > 0 && (keptBytes > s.receiptBytes-s.receiptBytes/segments || next+keptSteps <= step) {
 			_ = os.Remove(s.path(entry.Name())) // one that stays only takes room
 		}
-		newest = max(newest, number)
+		newest, next = max(newest, number), number
 	}
-	return fmt.Sprintf("%s%016x", segmentPrefix, newest+1)
+	return fmt.Sprintf("%s%016x", segmentPrefix, max(newest+1, step))
 }
 
 // Receipts returns those that can be read, as they were appended.

@@ -53,7 +53,7 @@ func TestAPersonsBanReachesAMachineThatTheRosterLacks(t *testing.T) {
 	away, person := s.peerConfig("away"), identity.PersonID("Ada")
 	testkit.Check(t, os.MkdirAll(away.Dir, 0o700))
 	key := testkit.Must(identity.LoadOrCreate(away.Dir, away.Invite.Pin))
-	enrolled := testkit.Must(key.Enrolled(testkit.Must(s.token.Authority.SignPeer(key.PublicKey, away.Name, person, person))))
+	enrolled := testkit.Must(key.Enrolled(testkit.Must(s.token.Authority.SignPeer(key.PublicKey, away.Name, person, person, 0))))
 	testkit.Check(t, enrolled.Save(away.Dir))
 
 	claimant := s.peerConfig("claimant")

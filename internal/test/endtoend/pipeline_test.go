@@ -2,6 +2,7 @@ package endtoend_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -34,6 +36,18 @@ func (s *swarm) addStages() {
 			sizes[status.Stage], plans[status.Plan] = status.StagePeers, true
 		}
 		return len(plans) == 1 && sizes[0]+sizes[1] == len(s.volunteers)
+	})
+}
+
+func (s *swarm) awaitStages(count int) {
+	testkit.Eventually(s, "a peer in each stage", func() bool {
+		stages := map[int]bool{}
+		for _, v := range s.volunteers {
+			if status, err := v.Status(s.ctx); err == nil && status.Joined && status.Reachable {
+				stages[status.Stage] = true
+			}
+		}
+		return len(stages) == count
 	})
 }
 
@@ -105,4 +119,35 @@ func TestARunThatOnlyAveragesHasNoPipeline(t *testing.T) {
 	s.settle()
 	_, err := v.Pipeline(s.ctx, 1, func(string, trainer.Task, []byte) []byte { return nil })
 	s.wantAdvice(err, "no microbatches", "--microbatches")
+}
+
+func TestParcelsBeyondAPeersMemoryAreKeptOnItsDiskUntilTheCommit(t *testing.T) {
+	const parcelBytes = 1 << 18
+	s := newSwarm(t, oneGroup, func(s *pb.Settings) {
+		s.Stages, s.Pipeline = 2, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: parcelBytes}
+	})
+	s.add(2, func(c *peer.Config) { c.MemoryBytes = 12 * parcelBytes })
+	s.awaitStages(2)
+	var trainers sync.WaitGroup
+	for _, v := range s.volunteers {
+		trainers.Go(func() {
+			if _, err := v.Pipeline(s.ctx, 1, func(string, trainer.Task, []byte) []byte { return make([]byte, parcelBytes) }); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	trainers.Wait()
+	keepers := func() (count int) {
+		for _, v := range s.volunteers {
+			if quota.Used(filepath.Join(v.config.Dir, "results")) >= microbatches/2*parcelBytes {
+				count++
+			}
+		}
+		return count
+	}
+	testkit.Eventually(s, "both to keep their parcels", func() bool { return keepers() == 2 })
+	for _, v := range s.volunteers {
+		s.handIn(v, 1, gradient(), microbatches)
+	}
+	testkit.Eventually(s, "both to drop them", func() bool { return keepers() == 0 })
 }

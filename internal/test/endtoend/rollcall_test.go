@@ -1,6 +1,7 @@
 package endtoend_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -157,5 +158,25 @@ func TestALeaderThatHasLostItsFollowersShowsThemAsMissing(t *testing.T) {
 		if (c.State == observe.Missing) == (c.Address == s.founder.Address) {
 			t.Errorf("%s is %s, and only %s runs", c.Address, c.State, s.founder.Address)
 		}
+	}
+}
+
+// They have their votes, and get no further.
+func TestFollowersThatAreSlowToStartCostNoLeaderItsLead(t *testing.T) {
+	s := newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = 3 })
+	s.coordinate(s.founder)
+	for i := range 2 {
+		config := ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), Log: s.log}
+		s.background(func(ctx context.Context) error {
+			if opened, err := ledger.Open(ctx, config); err == nil { // or else the test has ended
+				<-ctx.Done()
+				opened.Close()
+			}
+			return nil
+		})
+	}
+	testkit.Eventually(t, "the founder serving", func() bool { return s.countLines("msg=serving") > 0 })
+	if time.Sleep(7 * time.Second); s.countLines("passing the lead on") > 0 {
+		t.Error("it has passed the lead on")
 	}
 }

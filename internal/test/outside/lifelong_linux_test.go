@@ -127,8 +127,16 @@ func TestASwarmGoesOnToTheNextProtocolMachineByMachine(t *testing.T) {
 	if hasRisen() {
 		t.Fatal("the level has risen without half of the stage")
 	}
+	wantLevel := func(want int) {
+		for _, v := range members {
+			s.await(v, fmt.Sprint("told of protocol ", want), func(status trainer.Status) bool { return status.Protocol == want })
+		}
+	}
+	wantLevel(level - 1)
 	upgradePeer(members[1])
 	s.stepUntil("the level risen", members, hasRisen)
+	s.wantCommit(members...) // the last step may have begun before the plan was stored
+	wantLevel(level)
 
 	if receipts := s.say("receipts", "--dir=b", "--json"); strings.Contains(receipts, `"aborted"`) {
 		t.Errorf("a step has aborted: %s", receipts)

@@ -32,7 +32,7 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// scripts/ledger-storm sets these. There are half as many cuts as restarts.
+// scripts/checks/ledger-storm sets these. There are half as many cuts as restarts.
 const (
 	restartsVariable = "OUTSIDE_TEST_RESTARTS"
 	seedVariable     = "OUTSIDE_TEST_SEED"
@@ -126,7 +126,7 @@ func newStorm(t *testing.T, coordinators int, seed uint64) *storm {
 		s.token = testkit.Must(ledger.ReadToken(first.dir))
 		return len(s.token.Coordinators) == coordinators
 	})
-	s.invite = s.say("invite", "--dir="+first.dir)
+	s.invite = s.say("invite", "--shared", "--dir="+first.dir)
 	for i := range 4 {
 		v := s.startPeer(s.homeOf(i).start, fmt.Sprint("peer", i), float32(i), fmt.Sprint("--port=", 7500+i), "--no-ask-router")
 		s.peers = append(s.peers, v)

@@ -59,7 +59,8 @@ func (l *Backlog) remove(conn net.Conn) {
 	source := sourceOf(conn)
 	before := l.sources[source]
 	l.sources[source] = slices.DeleteFunc(before, func(g guest) bool { return g.conn == conn })
-	if l.room += len(before) - len(l.sources[source]); len(l.sources[source]) == 0 {
+	l.room += len(before) - len(l.sources[source])
+	if len(l.sources[source]) == 0 {
 		delete(l.sources, source)
 	}
 }

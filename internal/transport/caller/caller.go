@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/transport/shared"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -87,7 +88,8 @@ func pathOf(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd(
 
 // Tell sends a reply, in the trainer's own paths. A trainer that has gone cannot be told so.
 func (c *Caller) Tell(reply trainer.Reply) {
-	if reply.Result = c.asSeen(reply.Result); reply.State != nil {
+	reply.Result = c.asSeen(reply.Result)
+	if reply.State != nil {
 		reply.State = new(*reply.State)
 		reply.State.Path = c.asSeen(reply.State.Path)
 	}
@@ -110,7 +112,8 @@ func (c *Caller) asSeen(path string) string {
 
 // Close hangs up, and lets go of the trainer's file.
 func (c *Caller) Close() {
-	if c.Conn.Close(); c.file != nil {
+	c.Conn.Close()
+	if c.file != nil {
 		c.file.Close()
 	}
 }
@@ -150,7 +153,7 @@ func OpenInput(path string) (*os.File, int64, error) {
 // Ask is the other end of Accept. The file may be nil.
 func Ask(conn net.Conn, request trainer.Request, file *os.File) error {
 	if file != nil {
-		if err := attach(conn.(*net.UnixConn), file); err != nil {
+		if err := shared.Attach(conn.(*net.UnixConn), file); err != nil {
 			return err
 		}
 	}

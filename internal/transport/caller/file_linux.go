@@ -31,8 +31,3 @@ func (c *Caller) Read(b []byte) (int, error) {
 	}
 	return n, nil
 }
-
-func attach(socket *net.UnixConn, file *os.File) error {
-	_, _, err := socket.WriteMsgUnix([]byte(" "), unix.UnixRights(int(file.Fd())), nil)
-	return err
-}

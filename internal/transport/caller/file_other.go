@@ -2,13 +2,5 @@
 
 package caller
 
-import (
-	"errors"
-	"net"
-	"os"
-)
-
 // Read takes no descriptors: only Linux has containers that share a socket with their host.
 func (c *Caller) Read(b []byte) (int, error) { return c.Conn.Read(b) }
-
-func attach(*net.UnixConn, *os.File) error { return errors.ErrUnsupported }

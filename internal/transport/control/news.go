@@ -57,7 +57,8 @@ func (l *Lines) note(line *line, order *pb.Order) {
 	if len(order.Revoked) > 0 { // a list may lack some of the last: its coordinator lags, or was restored
 		all := slices.Concat(l.news.Revoked, order.Revoked)
 		slices.Sort(all)
-		if all = slices.Compact(all); len(all) > len(l.news.Revoked) {
+		all = slices.Compact(all)
+		if len(all) > len(l.news.Revoked) {
 			l.news.Revoked = all
 			l.tell()
 		}

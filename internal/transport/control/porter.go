@@ -97,7 +97,8 @@ func (p *porter) admit(who identity.Party, conn net.Conn) (c *Caller, admitted b
 		p.callers[who.ID] = newCaller(who)
 	}
 	c = p.callers[who.ID]
-	if c.conns = append(c.conns, conn); len(c.conns) > mostConnections {
+	c.conns = append(c.conns, conn)
+	if len(c.conns) > mostConnections {
 		c.conns[0].Close()
 		c.conns = c.conns[1:]
 	}
@@ -127,7 +128,8 @@ func (p *porter) bar(id identity.ID) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.barred[id] = true; p.callers[id] != nil {
+	p.barred[id] = true
+	if p.callers[id] != nil {
 		for _, conn := range p.callers[id].conns {
 			conn.Close()
 		}

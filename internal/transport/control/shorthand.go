@@ -49,7 +49,8 @@ func (s *Scribe) Sender(ctx context.Context, send func(*pb.Order) error) func(*p
 	var last draft
 	var lastPace *pb.Pace
 	return func(order *pb.Order) error {
-		if order.SamePace = order.Pace != nil && order.Pace == lastPace; order.SamePace {
+		order.SamePace = order.Pace != nil && order.Pace == lastPace
+		if order.SamePace {
 			order.Pace = nil
 		}
 		lastPace = cmp.Or(order.Pace, lastPace)
@@ -121,7 +122,8 @@ type reader struct {
 
 // spellOut makes an order what it was before it was sent.
 func (r *reader) spellOut(order *pb.Order) error {
-	if r.lastPace = cmp.Or(order.Pace, r.lastPace); order.SamePace {
+	r.lastPace = cmp.Or(order.Pace, r.lastPace)
+	if order.SamePace {
 		order.Pace, order.SamePace = r.lastPace, false
 	}
 	if len(order.ShortReceipt) > 0 {

@@ -50,7 +50,8 @@ func Shared() func(sent []byte, into proto.Message) error {
 	parts := 0
 	return func(sent []byte, into proto.Message) error {
 		r, err := rebuild(into, sent, parts)
-		if parts = r.parts; err != nil || r.Excess != nil {
+		parts = r.parts
+		if err != nil || r.Excess != nil {
 			return cmp.Or(err, r.Excess)
 		}
 		return r.Decode(into)
@@ -81,7 +82,8 @@ func (r *Rebuilt) message(form *form, sent []byte, depth int) error {
 			return ErrMalformed
 		}
 		value := sent[tagBytes : tagBytes+valueBytes]
-		if sent = sent[tagBytes+valueBytes:]; kind == protowire.BytesType {
+		sent = sent[tagBytes+valueBytes:]
+		if kind == protowire.BytesType {
 			value, _ = protowire.ConsumeBytes(value)
 		}
 		var err error
@@ -121,7 +123,8 @@ func (r *Rebuilt) numbers(f *field, sent []byte, count *int) error {
 		value := sent[:size]
 		sent, *count = sent[size:], *count+1
 		if !f.allows(value) {
-			if r.exceed(f); !f.isList {
+			r.exceed(f)
+			if !f.isList {
 				continue
 			}
 			value = make([]byte, size) // the others keep their places
@@ -145,7 +148,8 @@ func (f *field) allows(encoded []byte) bool {
 // part copies a text, some bytes or a message.
 func (r *Rebuilt) part(f *field, sent []byte, depth int) error {
 	if f.form != nil || f.isList {
-		if r.parts++; r.parts*partBytes > MostCostBytes || depth == deepest {
+		r.parts++
+		if r.parts*partBytes > MostCostBytes || depth == deepest {
 			return fmt.Errorf("the message has too many parts, at %s", f.name)
 		}
 	}

@@ -78,6 +78,12 @@ var rules = map[protoreflect.FullName]rule{
 	"Recipe.Stage.tensors":             {most: unbounded},
 	"Recipe.Stage.SettingsEntry.value": {longest: unbounded},
 
+	"Probe.question":    {longest: 384 << 10},
+	"Probe.answer":      {most: 1024},
+	"Probe.Row.values":  {most: 64, signed: true},
+	"Probe.Row.margins": {most: 64},
+	"Finding.question":  {longest: 384 << 10},
+
 	"Sketch.Part.values":      {signed: true},
 	"HandIn.loss":             {signed: true},
 	"Measures.Part.agreement": {signed: true},
@@ -161,7 +167,8 @@ func newForm(message protoreflect.MessageDescriptor, begun map[protoreflect.Full
 			rule: rules[shortName(d)], name: shortName(d), number: d.Number(), index: i, kind: d.Kind(), wire: wireType(d.Kind()),
 			isList: d.Cardinality() == protoreflect.Repeated,
 		}
-		if next.most, next.longest = cmp.Or(next.most, mostSeats), cmp.Or(next.longest, longestText); !next.isList {
+		next.most, next.longest = cmp.Or(next.most, mostSeats), cmp.Or(next.longest, longestText)
+		if !next.isList {
 			next.most = 1
 		}
 		if d.Message() != nil {

@@ -28,7 +28,7 @@ func newKey() ed25519.PrivateKey {
 func (a *Authority) Pin() Pin { return Pin(publicKey(a.key)) }
 
 // SignPeer returns the certificate that makes the holder of key a peer of the run. It names the invite's ticket, as the roster may forget that.
-func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket, serial uint64) ([]byte, error) {
+func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket, serial uint64, person ID) ([]byte, error) {
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("a peer's key must be ed25519")
 	}
@@ -36,7 +36,7 @@ func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket, serial 
 		return nil, err
 	}
 	certificate := template(key, Peer, name)
-	certificate.Subject.SerialNumber = fmt.Sprintf(ticketFormat, ticket, serial)
+	certificate.Subject.SerialNumber = fmt.Sprintf(ticketFormat, ticket, serial, person)
 	return x509.CreateCertificate(nil, certificate, &x509.Certificate{}, key, a.key)
 }
 

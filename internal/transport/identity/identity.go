@@ -50,6 +50,7 @@ type Party struct {
 	Name      string // Only peers have one.
 	Ticket    uint64 // The ID of the invite with which a peer enrolled, or 0 if its certificate does not say.
 	Serial    uint64 // Likewise its serial.
+	Person    ID     // Likewise that ID again, if the invite was made out to a person.
 }
 
 // A Pin is the public key of a run's authority.
@@ -65,14 +66,14 @@ func (p Pin) party(certificate *x509.Certificate) (Party, error) {
 	roles := certificate.Subject.OrganizationalUnit
 	if len(roles) == 1 && ed25519.Verify(p[:], certificate.RawTBSCertificate, certificate.Signature) {
 		party.Role, party.Name = Role(roles[0]), certificate.Subject.CommonName
-		_, _ = fmt.Sscanf(certificate.Subject.SerialNumber, ticketFormat, &party.Ticket, &party.Serial) // older ones say less
+		_, _ = fmt.Sscanf(certificate.Subject.SerialNumber, ticketFormat, &party.Ticket, &party.Serial, &party.Person) // older ones say less
 	}
 	return party, nil
 }
 
 const (
 	maxNameBytes = 64
-	ticketFormat = "%x-%x"
+	ticketFormat = "%x-%x-%x"
 )
 
 // ArchiveName marks a peer as an archive. No volunteer's invite gets a certificate with it.

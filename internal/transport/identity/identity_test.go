@@ -82,10 +82,10 @@ func TestAPeerKeepsItsIdentity(t *testing.T) {
 	if again := testkit.Must(LoadOrCreate(dir, run.Pin())); again.ID != stranger.ID || again.Role != Stranger {
 		t.Fatalf("before enrolling: %+v", again.Party)
 	}
-	if _, err := stranger.Enrolled(testkit.Must(NewAuthority().SignPeer(stranger.PublicKey, "ada", 2, 2))); err == nil {
+	if _, err := stranger.Enrolled(testkit.Must(NewAuthority().SignPeer(stranger.PublicKey, "ada", 2, 2, 0))); err == nil {
 		t.Error("took another run's certificate")
 	}
-	if err := testkit.Must(stranger.Enrolled(testkit.Must(run.SignPeer(stranger.PublicKey, "ada", 2, 2)))).Save(dir); err != nil {
+	if err := testkit.Must(stranger.Enrolled(testkit.Must(run.SignPeer(stranger.PublicKey, "ada", 2, 2, 0)))).Save(dir); err != nil {
 		t.Fatal(err)
 	}
 	if peer := testkit.Must(LoadOrCreate(dir, run.Pin())); peer.ID != stranger.ID || peer.Role != Peer || peer.Name != "ada" {
@@ -98,7 +98,7 @@ func TestAPeerKeepsItsIdentity(t *testing.T) {
 
 func TestBadNamesAreRefused(t *testing.T) {
 	for _, name := range []string{"", "a\nb", "\x1b[2J", "\xff", strings.Repeat("n", 65)} {
-		if _, err := NewAuthority().SignPeer(publicKey(newKey()), name, 2, 2); err == nil {
+		if _, err := NewAuthority().SignPeer(publicKey(newKey()), name, 2, 2, 0); err == nil {
 			t.Errorf("signed %q", name)
 		}
 	}
@@ -119,7 +119,7 @@ func FuzzCredentials(f *testing.F) {
 func FuzzCertificate(f *testing.F) {
 	run := &Authority{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // the same in all the fuzzer's processes
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	f.Add(testkit.Must(run.SignPeer(publicKey(key), "ada", 2, 2)))
+	f.Add(testkit.Must(run.SignPeer(publicKey(key), "ada", 2, 2, 0)))
 	f.Add(testkit.Must(certify(key, publicKey(key), Coordinator, "")))
 	f.Fuzz(func(t *testing.T, certificate []byte) {
 		if c, err := newCredentials(run.Pin(), key, certificate); err == nil && c.Role != Stranger && (c.Role != Peer || c.Name != "ada") {

@@ -116,7 +116,8 @@ func unpack(text, prefix string, headBytes int) (head []byte, addresses []string
 	if err != nil || end < headBytes || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return nil, nil, errors.New("is cut short or has a typo")
 	}
-	if addresses = strings.Fields(string(data[headBytes:end])); len(addresses) == 0 {
+	addresses = strings.Fields(string(data[headBytes:end]))
+	if len(addresses) == 0 {
 		return nil, nil, errors.New("names no coordinator")
 	}
 	return data[:headBytes], addresses, nil

@@ -16,6 +16,8 @@ type Ticket struct {
 	Expires time.Time // Zero means never.
 	MaxUses uint32    // Zero means any number.
 	Made    time.Time // Zero in an older release's ticket.
+	// IsPersonal says that its holder must name the person, or each key would pass for another. An older release's does not say.
+	IsPersonal bool
 }
 
 // PublicUses is the default limit. An invite for so many is for the public, and nobody relies on its count.
@@ -29,6 +31,8 @@ const (
 	ticketBytes       = ticketFieldsBytes + ed25519.SignatureSize
 	// The date follows the signature, which covers it. An older release's ticket has none.
 	dateBytes = 8
+	// The date's first bit marks a person's ticket.
+	personalBit = 1 << 63
 	// The expiry takes so many bits of its field. The rest are random, or zeros in an older release's ticket.
 	expiryBits = 40
 	// SerialMask has the bits in which a ticket's serial may differ from its ID.
@@ -58,8 +62,17 @@ func (a *Authority) SignTicket(expires time.Time, maxUses uint32) []byte {
 	return a.SignTicketWithID(binary.BigEndian.Uint64(id[:]), expires, maxUses)
 }
 
-// SignTicketWithID is for a person's, which all have the same ID.
+// SignTicketFor returns a person's. Theirs all have the same ID.
+func (a *Authority) SignTicketFor(person string, expires time.Time, maxUses uint32) []byte {
+	return a.signTicket(PersonID(person), personalBit, expires, maxUses)
+}
+
+// SignTicketWithID is for an archive's.
 func (a *Authority) SignTicketWithID(id uint64, expires time.Time, maxUses uint32) []byte {
+	return a.signTicket(id, 0, expires, maxUses)
+}
+
+func (a *Authority) signTicket(id, marks uint64, expires time.Time, maxUses uint32) []byte {
 	fields := make([]byte, ticketFieldsBytes)
 	binary.BigEndian.PutUint64(fields, id)
 	if !expires.IsZero() {
@@ -67,7 +80,7 @@ func (a *Authority) SignTicketWithID(id uint64, expires time.Time, maxUses uint3
 	}
 	_, _ = rand.Read(fields[8 : 16-expiryBits/8])
 	binary.BigEndian.PutUint32(fields[16:], maxUses)
-	date := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMicro()))
+	date := binary.BigEndian.AppendUint64(nil, marks|uint64(time.Now().UnixMicro()))
 	return slices.Concat(fields, ed25519.Sign(a.key, slices.Concat([]byte(ticketDomain), fields, date)), date)
 }
 
@@ -83,7 +96,8 @@ func (p Pin) ReadTicket(signed []byte) (Ticket, error) {
 		ticket.Expires = time.Unix(int64(seconds), 0)
 	}
 	if date := signed[ticketBytes:]; len(date) > 0 {
-		ticket.Made = time.UnixMicro(int64(binary.BigEndian.Uint64(date)))
+		marked := binary.BigEndian.Uint64(date)
+		ticket.Made, ticket.IsPersonal = time.UnixMicro(int64(marked&^personalBit)), marked&personalBit != 0
 	}
 	return ticket, nil
 }

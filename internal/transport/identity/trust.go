@@ -86,7 +86,8 @@ func (f TrustFile) Follow(handovers Handovers) (Trust, error) {
 	if !trust.HasOwnKey() && f.Invited != (Pin{}) {
 		trust = trust.moveTo(f.Invited)
 	}
-	if trust = trust.follow(handovers, f.Accepted); reflect.DeepEqual(trust, kept) {
+	trust = trust.follow(handovers, f.Accepted)
+	if reflect.DeepEqual(trust, kept) {
 		return trust, nil
 	}
 	if data, err = json.Marshal(trust); err == nil {

@@ -83,7 +83,8 @@ func (c *congestion) bound(roundTrip time.Duration) {
 func (c *congestion) use(reno bool) {
 	setCongestionControl(c.conn, "reno")
 	setCongestionControl(c.conn, "bbr")
-	if c.reno = reno; reno {
+	c.reno = reno
+	if reno {
 		setCongestionControl(c.conn, "reno")
 	}
 }

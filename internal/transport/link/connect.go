@@ -99,7 +99,8 @@ func (m *Mesh) dial(n *neighbour, ways []string, lastWay string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n.dialling--
-	if n.failedDials++; !n.isRelayed() {
+	n.failedDials++
+	if !n.isRelayed() {
 		n.dialAt = time.Now().Add(min(time.Duration(n.failedDials)*redialStep, redialWithin))
 	}
 }

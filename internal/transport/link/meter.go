@@ -69,7 +69,8 @@ func (m *meter) noteHeader(now time.Time, transitUs, echoUs uint32) (overdue boo
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	lag, waited := m.baseline.lag(now, transitUs, m.inboundSince.IsZero()), now.Sub(m.inboundSince)
-	if overdue = m.inbound.timed && waited > echoWithin; overdue || !m.inbound.timed {
+	overdue = m.inbound.timed && waited > echoWithin
+	if overdue || !m.inbound.timed {
 		m.inbound.timed, m.inboundSince = m.inbound.timed && waited < 2*echoWithin, now
 	}
 	m.inbound.note(lag)

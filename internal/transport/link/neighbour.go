@@ -107,7 +107,8 @@ func (m *Mesh) admit(l *lane) (n *neighbour, admitted bool) {
 	}
 	l.meter.baseline = &n.baseline
 	n.lanes, n.awaitedAt = append(n.lanes, l), time.Time{}
-	if n.dialAt = (time.Time{}); l.relayed {
+	n.dialAt = (time.Time{})
+	if l.relayed {
 		n.dialAt = time.Now().Add(soonestRetry)
 	}
 	for _, letter := range n.letters {

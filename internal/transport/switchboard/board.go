@@ -114,7 +114,8 @@ func (b *Board) finish(id, callee uint64) {
 	c := b.caller(id)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.room, c.calls, c.callee[callee] = b.room+1, c.calls-1, c.callee[callee]-1; c.callee[callee] == 0 {
+	b.room, c.calls, c.callee[callee] = b.room+1, c.calls-1, c.callee[callee]-1
+	if c.callee[callee] == 0 {
 		delete(c.callee, callee)
 	}
 }
@@ -153,7 +154,8 @@ func (b *Board) summon(ctx context.Context, callee uint64, toMeet bool) (far end
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if delete(b.ringing, number); len(answered) > 0 {
+	delete(b.ringing, number)
+	if len(answered) > 0 {
 		(<-answered).raw.Close()
 	}
 	return far, false
@@ -191,7 +193,8 @@ func tryMeeting(ctx context.Context, near end) {
 		return
 	}
 	free := addrPortOf(listener.Addr())
-	if listener.Close(); write(near.secure, placeOf(free)) != nil {
+	listener.Close()
+	if write(near.secure, placeOf(free)) != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, meetWithin)

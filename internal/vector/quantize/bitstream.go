@@ -22,9 +22,8 @@ func (w *bitWriter) finish() []byte {
 }
 
 type bitReader struct {
-	bytes   []byte
-	at      int // in bits
-	overran bool
+	bytes []byte
+	at    int // in bits
 }
 
 // peek returns at least the next 56 bits, with zeros beyond the end.
@@ -40,11 +39,6 @@ func (r *bitReader) peek() uint64 {
 
 func (r *bitReader) read(count int) int {
 	value := int(r.peek() & (1<<count - 1))
-	r.skip(count)
-	return value
-}
-
-func (r *bitReader) skip(count int) {
 	r.at += count
-	r.overran = r.at > 8*len(r.bytes)
+	return value
 }

@@ -43,7 +43,8 @@ func (b Bits) Correct(coded, correction []byte) bool {
 // shift reads a sheet, and adds or subtracts the numbers that an old one's values have at its steps.
 // It reports whether the outcome can be coded in the old one's size.
 func (s *sheet) shift(old, coded []byte, sign int32) bool {
-	if s.decode(s.values[:], old); !s.read(coded) {
+	s.decode(s.values[:], old)
+	if !s.read(coded) {
 		return false
 	}
 	n := &s.numbers

@@ -150,7 +150,8 @@ func (n *numbers) appendTo(b []byte) []byte {
 	b = append(b, byte(len(n.frequencies)))
 	start := uint64(0)
 	for token, frequency := range n.frequencies {
-		if b = binary.AppendUvarint(b, uint64(frequency)); frequency > 0 {
+		b = binary.AppendUvarint(b, uint64(frequency))
+		if frequency > 0 {
 			table[token], start = newEncoding(start, uint64(frequency)), start+uint64(frequency)
 		}
 	}

@@ -108,7 +108,8 @@ func (r Rotation) key(first int) uint32 { return uint32(mix(uint64(r) + golden*u
 // encode fills coded, which has the size of the values at the rate.
 func (s *sheet) encode(coded []byte, values []float32, rate Bits, key uint32) {
 	clear(coded)
-	if s.key = key; !s.cut(values, len(coded)/16-3) {
+	s.key = key
+	if !s.cut(values, len(coded)/16-3) {
 		return // a sheet without segments is not sound
 	}
 	s.search(values, rate, len(coded))
@@ -141,14 +142,16 @@ func (s *sheet) round(values []float32, coarseness int) {
 	s.numbers.reset()
 	for i := range s.segments {
 		g := &s.segments[i]
-		if g.step = g.stepAt(coarseness); g.step == 0 {
+		g.step = g.stepAt(coarseness)
+		if g.step == 0 {
 			continue
 		}
 		some, tokens, inverse := values[g.from:g.to], s.numbers.extend(g.to-g.from), 1/g.step
 		roundSmall(tokens, some, inverse, s.seed(g.from), s.numbers.small())
 		for at := 0; ; at++ {
 			skipped := bytes.IndexByte(tokens[at:], s.numbers.small())
-			if at += skipped; skipped < 0 {
+			at += skipped
+			if skipped < 0 {
 				break
 			}
 			tokens[at] = s.numbers.split(numberOf(some[at], inverse, ditherOf(s.seed(g.from+at))))
@@ -168,7 +171,8 @@ func (s *sheet) decode(values []float32, coded []byte) {
 	rest, end := s.numbers.tokens[:], 0
 	for _, g := range s.segments {
 		some := values[end:min(g.to, len(values))]
-		if end += len(some); g.step == 0 {
+		end += len(some)
+		if g.step == 0 {
 			clear(some)
 			continue
 		}
@@ -210,7 +214,8 @@ func (s *sheet) read(coded []byte) bool {
 		if g.to > sheetValues || both>>16 > math.Float32bits(maxStep)>>16 {
 			return false
 		}
-		if s.segments, end = append(s.segments, g), g.to; g.step > 0 {
+		s.segments, end = append(s.segments, g), g.to
+		if g.step > 0 {
 			count += g.to - g.from
 		}
 	}

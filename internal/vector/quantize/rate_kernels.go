@@ -85,7 +85,8 @@ func decodeTokens(states *[lanes]uint64, words *[mostWords]uint32, tokens []byte
 	for pair := range len(tokens) / laneTokens {
 		state := states[pair%lanes]
 		state, tokens[2*pair] = pop(state)
-		if state, tokens[2*pair+1] = pop(state); state < lowestState {
+		state, tokens[2*pair+1] = pop(state)
+		if state < lowestState {
 			state, count = state<<32|uint64(words[count]), count+1
 		}
 		states[pair%lanes] = state

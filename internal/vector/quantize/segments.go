@@ -31,7 +31,8 @@ func (g *segment) stepAt(coarseness int) float32 {
 // cut finds no more than so many segments. It reports false if some value is too large, or not a number.
 func (s *sheet) cut(values []float32, most int) bool {
 	sums := s.sums[:(len(values)+groupValues-1)/groupValues]
-	if sumGroups(sums, values); !(largest(sums) < maxGroupSum) {
+	sumGroups(sums, values)
+	if !(largest(sums) < maxGroupSum) {
 		return false
 	}
 	for ratio := 2.0; !s.cutGroups(sums, ratio, most); {

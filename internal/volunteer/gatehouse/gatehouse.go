@@ -68,14 +68,17 @@ func Open(peerDir, trainerDir, lent string, writable []string) (*Gatehouse, erro
 // Close follows the trainer's end.
 func (g *Gatehouse) Close() { g.close() }
 
-// pointTo leaves the file that stands for a socket.
+// pointTo leaves a link, which any client can dial, or on a disk without links the file that stands for a socket.
 func pointTo(socket, dir string) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	return errors.Join(root.RemoveAll(trainer.SocketName), root.WriteFile(trainer.SocketName, []byte(socket), 0o600))
+	if err := root.RemoveAll(trainer.SocketName); err != nil || root.Symlink(socket, trainer.SocketName) == nil {
+		return err
+	}
+	return root.WriteFile(trainer.SocketName, []byte(socket), 0o600)
 }
 
 func (g *Gatehouse) answer(ctx context.Context, conn net.Conn) {
@@ -105,13 +108,20 @@ func (g *Gatehouse) answer(ctx context.Context, conn net.Conn) {
 	if caller.Ask(peer, request, file) != nil {
 		return
 	}
-	go func() {
-		defer peer.Close() // which gives the request up
-		if _, err := io.Copy(peer, from.Rest()); err == nil && peer.(*net.UnixConn).CloseWrite() == nil {
-			caller.AwaitHangUp(conn)
-		}
-	}()
+	go passAnswers(peer.(*net.UnixConn), from)
 	g.passReplies(from, bufio.NewReader(peer), request)
+}
+
+// passAnswers gives the request up once the trainer hangs up, and no sooner: a peer that takes no more has replied,
+// and the trainer may read that only when it has sent its answer.
+func passAnswers(peer *net.UnixConn, from *caller.Caller) {
+	defer peer.Close()
+	const batchBytes = 256 << 10 // what a socket holds. The wrappers keep io from using a smaller buffer of its own.
+	if _, err := io.CopyBuffer(struct{ io.Writer }{peer}, struct{ io.Reader }{from.Rest()}, make([]byte, batchBytes)); err != nil {
+		_, _ = io.Copy(io.Discard, from.Conn)
+	}
+	_ = peer.CloseWrite() // it fails only if the call is over
+	caller.AwaitHangUp(from.Conn)
 }
 
 // passReplies passes each line on with the bytes that follow it.

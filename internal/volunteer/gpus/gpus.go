@@ -4,10 +4,13 @@ package gpus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
+	"time"
 )
 
 const visibleVariable = "CUDA_VISIBLE_DEVICES"
@@ -30,26 +33,6 @@ func Find(ctx context.Context) []GPU {
 		return named(numbered(all, os.Getenv("CUDA_DEVICE_ORDER")), visible)
 	}
 	return large(all)
-}
-
-// Models names those of some GPUs, as in "2 × NVIDIA GeForce RTX 3090".
-func Models(ctx context.Context, some []GPU) string {
-	if len(some) == 0 {
-		return ""
-	}
-	var names []string
-	for row := range strings.Lines(ask(ctx, "--query-gpu=uuid,name", "--format=csv,noheader")) {
-		uuid, name, _ := strings.Cut(row, ",")
-		if slices.ContainsFunc(some, func(gpu GPU) bool { return gpu.uuid == uuid }) {
-			names = append(names, strings.TrimSpace(name))
-		}
-	}
-	slices.Sort(names)
-	text := cmp.Or(strings.Join(slices.Compact(names), " and "), "unnamed GPU")
-	if len(some) > 1 {
-		return fmt.Sprint(len(some), " × ", text)
-	}
-	return text
 }
 
 // parse leaves out a GPU that tells no memory, as one that shares the host's does.
@@ -119,4 +102,24 @@ func Env(some []GPU, index, trainers int) []string {
 		own = append(own, cmp.Or(some[at].name, some[at].uuid))
 	}
 	return []string{visibleVariable + "=" + strings.Join(own, ",")}
+}
+
+// ask gives nothing if there is no driver, or no GPU.
+func ask(ctx context.Context, arguments ...string) string {
+	table, _ := query(ctx, arguments...) // the doctor tells why
+	return table
+}
+
+func query(ctx context.Context, arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	program := exec.CommandContext(ctx, "nvidia-smi", arguments...)
+	program.WaitDelay = time.Second
+	said, err := program.CombinedOutput()
+	if complaint, _, _ := strings.Cut(strings.TrimSpace(string(said)), "\n"); err != nil && complaint != "" {
+		return "", errors.New(strings.TrimSpace(complaint))
+	} else if err != nil {
+		return "", err
+	}
+	return string(said), nil
 }

@@ -3,7 +3,6 @@ package gpus
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,13 +12,16 @@ import (
 )
 
 const (
-	// Another program uses a GPU heavily if it has so many percent of its time, in two samples running. A desktop has less, and a
-	// game that shares it with a trainer has about half.
+	// Another program uses a GPU heavily if it has so many percent of its time, in two samples running.
+	// A game that shares it with a trainer has about half.
 	heavyPercent = 25
 	// A game's menus and loading screens are not its end.
 	quietFor    = 2 * time.Minute
 	sampleEvery = 500 * time.Millisecond
 )
+
+// These draw the desktop. On a GPU that has clocked down, as it does once the trainer has gone, one can have 42% of its time.
+var desktops = []string{"Xorg", "X", "Xwayland", "gnome-shell", "kwin_wayland", "kwin_x11", "plasmashell", "cinnamon", "cosmic-comp", "Hyprland", "sway", "picom"}
 
 // A use is one row of `nvidia-smi pmon`.
 type use struct {
@@ -58,7 +60,7 @@ func (r *rivalry) note(now time.Time, uses []use) (rival string) {
 		}
 	}
 	for _, pid := range heavy {
-		if name := r.nameOf(pid); name != "" && slices.Contains(r.suspects, pid) {
+		if name := r.nameOf(pid); name != "" && !slices.Contains(desktops, name) && slices.Contains(r.suspects, pid) {
 			r.rival, r.seenAt = name, now
 		}
 	}
@@ -84,17 +86,4 @@ func Watch(ctx context.Context, some []GPU) volunteer.Recall {
 		}
 		return ""
 	}
-}
-
-// ask gives nothing if there is no driver, or no GPU.
-func ask(ctx context.Context, arguments ...string) string {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-	defer cancel()
-	query := exec.CommandContext(ctx, "nvidia-smi", arguments...)
-	query.WaitDelay = time.Second
-	table, err := query.Output()
-	if err != nil {
-		return ""
-	}
-	return string(table)
 }

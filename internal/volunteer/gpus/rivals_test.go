@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// In the layout of the drivers from 550 on. No real game was recorded: the figures are made up.
+// The layout and the desktop's row are as real machines have printed them. No game was recorded: its figures are made up.
 const usesTable = `# gpu         pid   type     sm    mem    enc    dec    jpg    ofa    command
 # Idx           #    C/G      %%      %%      %%      %%      %%      %%    name
-    0       1001     G      6      1      -      -      -      -    Xorg
+    0       1001     G     42     20      -      -      -      -    Xwayland
     0       1002     C     55     30      -      -      -      -    python
     0       1003   C+G    %3s      9      -      -      -      -    A Game.exe
     0       1004     G      -      -      -      -      -      -    firefox
@@ -18,7 +18,7 @@ const usesTable = `# gpu         pid   type     sm    mem    enc    dec    jpg  
 `
 
 func TestTheGPUIsLeftToAnotherProgramThatUsesItHeavilyUntilThatHasLongBeenQuiet(t *testing.T) {
-	names := map[int]string{1001: "Xorg", 1003: "game", 1004: "firefox", 1005: "miner"} // 1002 is the trainer
+	names := map[int]string{1001: "Xwayland", 1003: "game", 1004: "firefox", 1005: "miner"} // 1002 is the trainer
 	r := rivalry{gpus: parse("0, GPU-a, 12000"), nameOf: func(pid int) string { return names[pid] }}
 	now := time.Now()
 	for i, sample := range []struct {

@@ -96,6 +96,9 @@ func (c *team) answer(one *call) {
 		one.Tell(*refusal(nil, trainer.CodeBadRequest, err.Error()).reply)
 		return
 	}
+	if one.Shares { // the machine's one request has no memory that all its trainers see
+		one.Shares, one.Lent, one.Output = false, nil, ""
+	}
 	gathered := false
 	c.settle(func(m *muster) []verdict {
 		if gathered = m.gathers(one.Request); gathered {

@@ -24,8 +24,10 @@ CODECS = (None, "bfloat16", "int8", "compact")
 
 ALONE = ""  # the name of a tensor that is in no dict
 LOSS = "/loss"  # it goes back with the gradients, uncoded
+LIKENESS = "/likeness"  # it goes forth with an output, and comes back with the gradient that was made for that
 CONSTANT = "/constant"  # after a name, on an empty tensor: the one of that name wants no gradient
-SPARE_BYTES = 256  # for the loss
+LIKENESS_VALUES = 16  # for each tensor
+SPARE_BYTES, LOSS_BYTES = 256, 96  # for the loss and any marks of constants, and for the loss alone
 LEAST_WIDTH = 16  # a narrower row's step would cost much of what the coding saves
 MOST_HEADER_BYTES, MOST_DIMENSIONS = 1 << 20, 64
 TYPES = {name: dtype for dtype, name in DTYPES.items()}
@@ -59,7 +61,9 @@ class Parcel:
 
 def activation_bytes(activation: Activation, codec: Codec = None) -> int:
     """What `swarmweave init --activation-bytes` must allow, for stages that pass on nothing larger than this."""
-    return pack(named(activation), codec).coded_bytes + SPARE_BYTES
+    tensors = named(activation)
+    likeness = torch.empty(len(tensors), LIKENESS_VALUES, dtype=torch.int32, device="meta")
+    return pack(tensors | {LIKENESS: likeness}, codec).coded_bytes + SPARE_BYTES
 
 
 def named(activation: Activation) -> Tensors:
@@ -112,7 +116,7 @@ def _width(shape: torch.Size) -> int:
 
 
 def unpack(data: torch.Tensor, device: torch.device) -> Tensors:
-    """Reads a file's bytes. On a CPU the tensors stay in their memory, and the loss always does.
+    """Reads a file's bytes. On a CPU the tensors stay in their memory, and those for the host always do.
 
     The library's reader would copy them twice, and keep every other thread waiting meanwhile.
     """
@@ -121,7 +125,8 @@ def unpack(data: torch.Tensor, device: torch.device) -> Tensors:
     except Exception as error:
         raise Error(f"it is no safetensors file ({error!r:.200})") from error
     likes = {key.removesuffix("/like"): entries.pop(key) for key in list(entries) if key.endswith("/like")}
-    tensors = {n: x if n == LOSS else x.to(device, non_blocking=device.type == "cuda") for n, x in entries.items()}
+    is_cuda = device.type == "cuda"
+    tensors = {n: x if n in (LOSS, LIKENESS) else x.to(device, non_blocking=is_cuda) for n, x in entries.items()}
     for name, like in likes.items():
         if name not in tensors or not (like.is_floating_point() and tensors[name].is_floating_point()):
             raise Error(f"{name!r:.80} is not coded as a stage codes it")

@@ -14,6 +14,7 @@ from .joined import owned_groups
 
 # Some releases of torch add a norm's squares one after another on a CPU. Beyond so many, that is more than rounding.
 LONG = 1 << 14
+CACHED_VALUES = 1 << 16  # a core's cache holds so many in float64
 NORMS = (torch.norm, torch.Tensor.norm, torch.linalg.vector_norm)
 # A fused kernel on a GPU takes 1 - beta in float32. It may be off by so much: half of a sketch's tolerance.
 MOST_BETA_ERROR = 1.5e-5
@@ -26,12 +27,20 @@ _switching, _switch_back = threading.Lock(), contextlib.ExitStack()
 @torch.no_grad()
 def norm(tensors: Iterable[torch.Tensor]) -> float:
     """The Euclidean norm of all the tensors together, summed in float64."""
-    norms: dict[torch.device, list[torch.Tensor]] = {}
+    squares: dict[torch.device, list[torch.Tensor]] = {}
     for tensor in tensors:
         for piece in devices.pieces(tensor):
             piece = piece.cpu() if piece.device.type == "mps" else piece  # which has no float64
-            norms.setdefault(piece.device, []).append(torch.linalg.vector_norm(piece, dtype=torch.float64))
-    return float(sum(torch.stack(own).square().sum().item() for own in norms.values()) ** 0.5)
+            squares.setdefault(piece.device, []).extend(_squares(piece))
+    return float(sum(torch.stack(own).sum().item() for own in squares.values()) ** 0.5)
+
+
+def _squares(tensor: torch.Tensor) -> list[torch.Tensor]:
+    """On a CPU, torch's norm takes seven times as long as a copy: journal/742-what-the-checks-cost.md."""
+    if not tensor.is_cpu or tensor.numel() <= LONG:
+        return [torch.linalg.vector_norm(tensor, dtype=torch.float64).square()]
+    blocks = (block.double() for block in tensor.reshape(-1).split(CACHED_VALUES * torch.get_num_threads()))
+    return [block.dot(block) for block in blocks]
 
 
 @contextlib.contextmanager

@@ -12,6 +12,7 @@ from ..errors import Error
 from . import lookahead
 from .part import Part
 from .passes import Passes, gradients_aside
+from .residuals import Residuals
 from .seal import fingerprint
 
 
@@ -26,8 +27,9 @@ def check_copyable(part: Part) -> None:
 class Basis:
     """Without overlap they are the part's own. With it they are copies, which outlast the part's next update."""
 
-    def __init__(self, part: Part) -> None:
+    def __init__(self, part: Part, residuals: Residuals) -> None:
         self._part, self._computing, own = part, threading.Lock(), part.parameters().values()
+        self._residuals = residuals
         self._copies = {weight: _copy(weight) for weight in own if part.overlaps}
         self.trained = [self._copies.get(weight, weight) for weight in own]
         # A hook of the optimizer may change these buffers in the update that comes amid this step.
@@ -47,6 +49,7 @@ class Basis:
         if self.is_intact(weights):
             sums = passes.sums()
             own = {weight: sums[other] for weight, other in earlier._copies.items() if other in sums}
+            self._residuals.foresee(self._part, own, passes.weight)
             lookahead.move_on(self._part, self._copies, own, passes.weight)
             self._fingerprint = fingerprint(weights)
 
@@ -110,12 +113,17 @@ class Basis:
 def _copy(weight: torch.Tensor) -> torch.Tensor:
     other: torch.Tensor = copy.deepcopy(weight)
     other.grad = None
+    take_hooks(other, weight)
+    return other
+
+
+def take_hooks(other: torch.Tensor, weight: torch.Tensor) -> None:
+    """Gives a weight's stand-in its attributes, and the hooks on its gradient."""
     vars(other).update(vars(weight))
     for hook in (weight._backward_hooks or {}).values():
         other.register_hook(hook)
     for hook in (weight._post_accumulate_grad_hooks or {}).values():
         other.register_post_accumulate_grad_hook(hook)
-    return other
 
 
 def _alias(weight: torch.Tensor) -> torch.Tensor:

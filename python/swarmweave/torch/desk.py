@@ -19,7 +19,7 @@ from ..client import TICK_S, Client, Line
 from ..errors import Stale, Unavailable
 from ..messages import Json
 from ..peer import in_background
-from . import lane
+from . import lane, rooms
 from .activations import Parcel, Tensors
 from .basis import Basis
 from .checkpoint import raw_bytes
@@ -60,13 +60,13 @@ class Sitting:
         self._failure: Exception | None = None
         self.earlier: Sitting | None = None  # of the step before, until this one has looked ahead
 
-    def begin(self, client: Client, request: Json, bell: threading.Event) -> None:
+    def begin(self, client: Client, request: Json, bell: threading.Event, memory: rooms.Memory | None) -> None:
         """The bell rings for each task, and at the end."""
-        self._line, self._bell = Line(client, "pipeline"), bell
+        self._line, self._bell, self._rooms = Line(client, "pipeline"), bell, rooms.Rooms(memory)
         with contextlib.suppress(OSError):
             self._line.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
         self._sending = in_background(self._send_all)
-        self.call = in_background(lambda: client.converse(self._line, request | {"contributes": True}, self._receive))
+        self.call = in_background(lambda: self._converse(client, request | {"contributes": True}))
         self.call.add_done_callback(functools.partial(_ring, self._bell, self._computed))
         in_background(self._beat)
 
@@ -105,6 +105,14 @@ class Sitting:
             raise self._failure
         self.call.result()
 
+    def _converse(self, client: Client, request: Json) -> Json:
+        has_reply = False
+        try:
+            reply, has_reply = client.converse(self._line, request | self._rooms.offer(), self._receive), True
+            return reply
+        finally:
+            self._rooms.end(has_reply=has_reply)
+
     def _beat(self) -> None:
         """Lets the peer tell a long pass from a frozen process."""
         while not self.call.done():
@@ -118,8 +126,10 @@ class Sitting:
             self._bell.set()
         elif fields := reply.get("task"):
             self.passes.expect(reply["event"], fields)
-            began, data = time.monotonic(), self._lane.room(fields["bytes"])
-            self._line.read_into(raw_bytes(data))
+            began = time.monotonic()
+            if (data := self._rooms.receive(fields)) is None:
+                data = self._lane.room(fields["bytes"])
+                self._line.read_into(raw_bytes(data))
             with self._lane.beside():
                 given = receive(data, fields, self.passes.device)
             self.waiting.append(_Task(reply["event"], fields, given, time.monotonic() - began))
@@ -145,13 +155,13 @@ class Sitting:
                     task.parcel = self.passes.do(task.event, task.fields, task.given)
                     task.weights = self.basis.weights()
         except Exception as error:
-            self._fail(error)
+            self.fail(error)
             return
         task.ended_at = time.monotonic()
         task.took_s = task.ended_at - began
         self._computed.put(task)
 
-    def _fail(self, error: Exception) -> None:
+    def fail(self, error: Exception) -> None:
         self._failure = self._failure or error
         self._line.hang_up()
 
@@ -160,7 +170,7 @@ class Sitting:
             while self._send_some():
                 pass
         except Exception as error:
-            self._fail(error)
+            self.fail(error)
 
     def _send_some(self) -> bool:
         """Nothing leaves that changed weights have computed. One reading of them serves all tasks that have ended."""
@@ -186,8 +196,9 @@ class Sitting:
         self.is_spoilt |= REFUSED in flags
         coded, file = ([], []) if flags.keys() & FAILURES else (task.parcel.coded, file)
         head = flags | {"coded": coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
+        place, file = self._rooms.place(file)
         head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
-        self._line.send(head | {"bytes": sum(piece.nbytes for piece in file)}, *file)
+        self._line.send(head | place, *file)
 
 
 def _ring(bell: threading.Event, computed: queue.SimpleQueue[_Task | None], _: object) -> None:
@@ -206,13 +217,15 @@ class Desk:
         self._bell = threading.Event()
         self.sittings: dict[int, Sitting] = {}
         self._lane = lane.Lane()
+        self._memory: rooms.Memory | None = None
         _desks.add(self)
 
     def open(self, request: Json, premise: object, basis: Basis, passes: Passes) -> None:
         self._lane = self._lane if self.sittings else lane.to(passes.device)
         sitting = Sitting(premise, basis, passes, self._lane)
-        sitting.earlier = self.sittings.get(request["step"] - 1)
-        sitting.begin(self._client, request, self._bell)
+        sitting.earlier, passes.work.base = self.sittings.get(request["step"] - 1), request["state"]["step"]
+        self._memory = rooms.usable(self._memory)
+        sitting.begin(self._client, request, self._bell, self._memory)
         self.sittings[request["step"]] = sitting
 
     def keep(self, premises: Mapping[int, object]) -> None:
@@ -223,6 +236,11 @@ class Desk:
 
     def close(self) -> None:
         self.keep({})
+
+    def stand_aside(self) -> None:
+        """Gives all steps' work up at once, even amid a pass."""
+        for sitting in self.sittings.values():
+            sitting.fail(Stale("this trainer has waited for a vote on its gradients, so others did its microbatches"))
 
     def follow(self, part: Part, stage: int) -> None:
         """Is told of a part that a load has made. Work on copies of the same stage's weights goes on."""

@@ -66,7 +66,6 @@ class Optimizer(Wrapper):
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)
         self.part.max_grad_norm, self.part.is_outer = max_grad_norm, self._is_outer
-        self.part.may_shorten = not self._is_outer
         # A hook may clip by value. That none does is said too, as only an older run may lack the setting.
         self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []

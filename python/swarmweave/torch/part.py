@@ -90,7 +90,6 @@ class Part:
         self.overlaps = False  # whether it is a stage of a pipeline with overlap
         self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
         self.is_outer = False  # whether its gradients are the changes of local steps
-        self.may_shorten = False  # whether its wrapper keeps the residuals of short vectors
         self.local_factor: float | None = None  # the organiser's, as those have had it
         self.own_weight = 0.0  # that of its last hand-in
         self.weight_left: Callable[[int], float] | None = None  # in the run after so many updates. It is only shown.

@@ -2,6 +2,8 @@
 
 import collections
 import contextlib
+import functools
+import itertools
 import logging
 import math
 import random
@@ -16,21 +18,22 @@ from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, arithmetic, generators, memory, norms, sizes, sketch, slopes
-from .activations import CONSTANT, LOSS, Activation, Codec, Parcel, Tensors
+from . import activations, arithmetic, generators, memory, norms, sizes, slopes
+from .activations import CONSTANT, LIKENESS, LOSS, Activation, Codec, Parcel, Tensors
+from .likeness import EXACT, FINE, GUESSED, Likeness
 from .part import ends_of
 
 log = logging.getLogger("swarmweave")
 
-# By how much of its size an output may differ when it is computed again, in float32 and in any coarser type.
-FINE, COARSE = 1e-3, 2e-2
 # It stands for a size that is not finite, which JSON cannot carry.
 LARGEST = torch.finfo(torch.float32).max
 # So many graphs are kept unless a GPU has no room for them.
 FEW_GRAPHS = 8
+# One forward pass in so many is made twice, to find what draws only now and then.
+TRY_EVERY = 100
 
 # How an answer says that its task was not done: see docs/local-api.md.
-FAILURES = LOST, BAD_INPUT, REFUSED = "lost", "bad_input", "refused"
+FAILURES = LOST, BAD_INPUT, REFUSED, OTHER_OUTPUT = "lost", "bad_input", "refused", "other_output"
 
 Buffers = list[tuple[torch.nn.Module, str, torch.Tensor]]
 
@@ -48,7 +51,8 @@ class Work:
 
     Only the last stage has `losses`, of the `microbatches` that it trained on, and those of the `held_out` ones.
     Those that it computed and the step then took from another peer are not listed.
-    With overlap, its weights were `guessed_from` these microbatches of the step before.
+    With overlap, its weights were `guessed_from` these microbatches of the step before, unless its `base`, the step
+    whose state it began on, is that one.
     A ring's first stage has trained the model's start on its `microbatches`, and the model's end on its `ends`.
     """
 
@@ -60,6 +64,7 @@ class Work:
     receipt: Receipt | None = None
     guessed_from: list[int] = field(default_factory=list)
     ends: list[int] = field(default_factory=list)
+    base: int | None = None
 
 
 def mean_loss(losses: list[Loss]) -> float | None:
@@ -79,13 +84,28 @@ class Job:
     most_graphs: int | None
     prefetch: Callable[[int], object] | None = None
     check_gradients: bool = False
+    overlap: bool = False
+    # Precedes each microbatch that counts, and may stop the trainer. It is told whether that is for a ring's end.
+    examine: Callable[[Work, bool, "Sample"], None] | None = None
+    repeatable: bool = False
     # By stage, and by whether it is for a ring's end.
     inspectors: dict[tuple[int, bool], slopes.Inspector] = field(
         default_factory=lambda: collections.defaultdict(slopes.Inspector)
     )
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
-    tried: set[int] = field(default_factory=set)  # stages that have computed one pass twice, to show that
-    constants: dict[int, set[str]] = field(default_factory=dict)  # by stage: the outputs outside its last graph
+    tried: set[int] = field(default_factory=set)  # stages that have lately computed one pass twice, to show that
+    inexact: set[int] = field(default_factory=set)  # those whose two outputs have ever differed at all
+    forwards: Iterator[int] = field(default_factory=lambda: itertools.count(1))
+
+
+@dataclass(frozen=True)
+class Sample:
+    """A microbatch. `run` gives the module's outputs for any of its form, which it may change."""
+
+    module: torch.nn.Module
+    run: Callable[[Tensors], Tensors]
+    inputs: Tensors
+    trained: Sequence[torch.Tensor] = ()  # in the recipe's order, which all trainers share
 
 
 @dataclass
@@ -97,7 +117,9 @@ class _Pass:
     labels: torch.Tensor | None = None  # if the stage has the loss
     seed: int | None = None
     statistics: Buffers = field(default_factory=list)  # as its first pass found them
-    sent: dict[str, np.ndarray] = field(default_factory=dict)  # a sketch of each output
+    sent: Likeness | None = None  # of the outputs that it has no graph of
+    claimed: Likeness | None = None  # of the outputs that were said to be repeatable
+    given: Tensors = field(default_factory=dict)  # the likeness of its inputs, if that came with them
     constants: set[str] = field(default_factory=set)  # the outputs that were said to want no gradient
     to_check: Tensors | None = None  # a copy of the inputs, which the module may change
     to_loss: Tensors = field(default_factory=dict)  # what the module gave the loss, if the pass is to be checked
@@ -131,7 +153,8 @@ class Passes:
         estimates: Sequence[norms.Estimate] = (),
     ) -> None:
         """`trained` may have weights that are not the module's, such as a criterion's."""
-        self._weights = list(dict.fromkeys([*module.parameters(), *trained]))
+        self._trained = list(trained)
+        self._weights = list(dict.fromkeys([*module.parameters(), *self._trained]))
         self._job, self._module, self.work, self._estimates = job, module, work, estimates
         self.microbatches_before = 0  # as its tasks say
         self._ends = ends_of(module)
@@ -162,6 +185,9 @@ class Passes:
         try:
             if isinstance(given, Exception):
                 raise _Unfit(BAD_INPUT) from given
+            if event == "backward" and self._is_for_other_output(microbatch, given):
+                task[OTHER_OUTPUT] = True
+                return Parcel()
             with (
                 evaluating(self._module) if held_out else torch.enable_grad(),
                 norms.lent(self._estimates if held_out else ()),
@@ -169,7 +195,7 @@ class Passes:
             ):
                 if event == "forward":
                     answer = self._forward(microbatch, given, _has_loss(task))
-                    task["is_put_off"], task["repeatable"] = self._is_put_off(microbatch), self._is_repeatable
+                    task["is_put_off"] = self._is_put_off(microbatch)
                 elif event == "backward":
                     task["is_put_off"] = self._is_put_off(microbatch)
                     answer = self._backward(microbatch, given, last)
@@ -182,6 +208,7 @@ class Passes:
             task[unfit.flag] = True
             return Parcel()
         task["totals"] = [x.detach().sum(dtype=torch.float32) for x in _floats(answer).values()]
+        task["repeatable"] = event == "forward" and self._is_repeatable
         task["weightless"] = self.weight == 0
         task["checking_s"], self._checking_s = self._checking_s, 0.0
         self.fitted |= bool(given)
@@ -226,7 +253,7 @@ class Passes:
 
     def release(self) -> None:
         """With overlap the weights are copies, whose memory the update needs."""
-        self._weights, self._coarse, self._kept, self._sums = [], [], {}, {}
+        self._trained, self._weights, self._coarse, self._kept, self._sums = [], [], [], {}, {}
 
     @contextlib.contextmanager
     def _uncounted(self) -> Iterator[None]:
@@ -234,7 +261,7 @@ class Passes:
         counted = self.work, self._sums, self.weight
         self.work, self._sums = Work(self.work.stage, self.work.step), {}
         try:
-            with gradients_aside(self._weights), _in_place(_copy_statistics(self._module)):
+            with gradients_aside(self._weights), with_buffers(_copy_statistics(self._module)):
                 yield
         finally:
             self.work, self._sums, self.weight = counted
@@ -252,6 +279,9 @@ class Passes:
         if event == "forward" or self.device.type != "cpu":
             answer = {name: x if x.is_cpu and x.grad_fn else x.detach().clone() for name, x in answer.items()}
         parcel = activations.pack(answer, self._job.codec, is_forth=event == "forward") if answer else Parcel()
+        if event == "forward" and LIKENESS in answer and parcel.coded_bytes + activations.LOSS_BYTES > most_bytes:
+            self._is_repeatable = False  # the run has no room for its proof
+            parcel = activations.pack({name: x for name, x in answer.items() if name != LIKENESS}, self._job.codec)
         if (size := parcel.coded_bytes) > most_bytes:
             raise Error(f"an activation has {size} bytes, but the run's --activation-bytes allows {most_bytes}")
         return parcel
@@ -271,15 +301,33 @@ class Passes:
             inputs = {name: tensor.to(self.device, copy=True) for name, tensor in batch.items()}
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
-            kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs), labels=labels)
+            given = _take_likeness(inputs)
+            kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs), labels=labels, given=given)
+        self._examine(kept, is_end=False)
+        with contextlib.nullcontext() if first else _trusting_nothing():
             kept.to_check = self._copy_if_due(kept.inputs, is_end=False)
+            if next(self._job.forwards) % TRY_EVERY == 0:
+                self._job.tried.clear()
             is_untried = not has_loss and torch.is_grad_enabled() and self.work.stage not in self._job.tried
             again = _Pass(_copied(kept.inputs), statistics=_copy_statistics(self._module)) if is_untried else None
             answer = self._compute(kept)
             if again and self._is_repeatable:
                 self._try_again(again, answer)
-            self._is_repeatable &= self.work.stage in self._job.tried
-            return answer
+            self._is_repeatable &= self.work.stage in self._job.tried - self._job.inexact
+            self._is_repeatable &= self._job.repeatable or not self._job.overlap  # two guesses never give equal bits
+            if not (answer and self._is_repeatable and torch.is_grad_enabled()):
+                return answer
+            likeness = self._likeness(answer, GUESSED if self._job.overlap else FINE)
+            kept.claimed = likeness.on_host()
+            return answer | {LIKENESS: likeness.to_send()}
+
+    def _is_for_other_output(self, microbatch: int, gradients: Tensors) -> bool:
+        """A repair meets the gradient of another replica's pass. Nothing shows whether that one drew in secret."""
+        kept, theirs = self._kept.get(microbatch), gradients.pop(LIKENESS, None)
+        if not kept or not kept.claimed or theirs is None or kept.claimed.is_like(theirs):
+            return False
+        kept.claimed = None  # the next gradient is made for this very pass
+        return True
 
     @contextlib.contextmanager
     def _noting_draws(self) -> Iterator[None]:
@@ -289,11 +337,13 @@ class Passes:
 
     def _try_again(self, again: _Pass, outputs: Tensors) -> None:
         """No generator that is known here has moved, but a module may have its own."""
-        sent = _sketches(outputs)
-        with _in_place(again.statistics), contextlib.nullcontext() if self._has_room() else _without_gradients():
-            is_same = _are_as_sent(self._run(again), sent, self.device)
+        sent = self._likeness(outputs)
+        with with_buffers(again.statistics):
+            second = self._likeness(self._run(again)).to_send()
         self._job.tried.add(self.work.stage)
-        if not is_same or generators.has_own(self._module):
+        if not sent.on_one_machine().is_like(second):
+            self._job.inexact.add(self.work.stage)
+        if not sent.is_like(second) or generators.has_own(self._module):
             self._job.unrepeatable.add(self.work.stage)
             self._is_repeatable = False
 
@@ -305,18 +355,19 @@ class Passes:
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
-        stage, constants = self.work.stage, self._job.constants
-        if self._has_room() or stage in self._job.unrepeatable or stage not in constants:
+        if self._has_room() or self.work.stage in self._job.unrepeatable:
             before = memory.used_on(self.device)
             kept.outputs = self._run(kept)
             self._graph_bytes = memory.used_on(self.device) - before
-            constants[stage] = _constants(kept.outputs)
-            return _marked(kept.outputs, constants[stage])
+            return _marked(kept.outputs)
         kept.seed, kept.statistics = random.getrandbits(63), _copy_statistics(self._module)
-        with _without_gradients():
-            outputs = self._run(replace(kept, inputs={name: x.clone() for name, x in kept.inputs.items()}))
-        kept.sent, kept.constants = _sketches(outputs), constants[stage] & outputs.keys()
-        return _marked(outputs, kept.constants)
+        # It makes a graph and drops it, since torch may choose other kernels where no gradient is wanted.
+        outputs = self._run(replace(kept, inputs=_copied(kept.inputs)))
+        kept.sent, kept.constants = self._likeness(outputs), _constants(outputs)
+        return {name: x.detach() for name, x in _marked(outputs).items()}
+
+    def _likeness(self, outputs: Tensors, tolerance: float = FINE) -> Likeness:
+        return Likeness.of(outputs, self.device, tolerance if self._job.repeatable else EXACT)
 
     def _run_to_loss(self, kept: _Pass, function: Callable[[Activation], Any]) -> Tensors:
         assert kept.labels is not None
@@ -343,14 +394,16 @@ class Passes:
 
     def _run_again(self, kept: _Pass) -> Tensors:
         """A gradient must go back the way that its output came."""
-        with _in_place(kept.statistics):
+        with with_buffers(kept.statistics):
             outputs = self._run(kept)
-        if not _are_as_sent(outputs, kept.sent, self.device) or kept.constants - _constants(outputs):
+        is_as_sent = kept.sent is not None and kept.sent.is_like(self._likeness(outputs).to_send())
+        if not is_as_sent or kept.constants - _constants(outputs):
             if self.work.stage not in self._job.unrepeatable:
                 self._job.unrepeatable.add(self.work.stage)
                 log.warning(
                     "a microbatch is lost, as it gave another output when it was computed again. From now on all keep "
-                    "their graphs, which takes more memory: to avoid that, draw random numbers from torch's generator"
+                    "their graphs, which takes more memory: to avoid that, draw random numbers from torch's generator. "
+                    "If the module does, and only its rounding varies, give the Stage repeatable=True"
                 )
             raise _Unfit
         return outputs
@@ -378,7 +431,10 @@ class Passes:
         assert self._ends is not None
         labels = self._labels(microbatch)
         with _trusting_nothing():
-            kept = _Pass(_tracked(inputs), labels=labels, to_check=self._copy_if_due(inputs, is_end=True))
+            given = _take_likeness(inputs)
+            kept = _Pass(_tracked(inputs), labels=labels, given=given, to_check=self._copy_if_due(inputs, is_end=True))
+        self._examine(kept, is_end=True)
+        with _trusting_nothing():
             loss = self._run_to_loss(kept, self._ends.end)
         answer = self._back(kept, loss, {}, is_end=True)
         if torch.is_grad_enabled():
@@ -397,26 +453,39 @@ class Passes:
         is_due = self._job.check_gradients and self._job.inspectors[self.work.stage, is_end].is_due()
         return _copied(inputs) if is_due and torch.is_grad_enabled() else None
 
-    def _inspect(self, kept: _Pass, gradients: Tensors, *, is_end: bool) -> None:
-        """Follows a backward pass, whose answer has yet to leave. The loss is not called again: it may keep scores."""
+    def _outputs_of(self, kept: _Pass, inputs: Tensors, *, is_end: bool) -> Tensors:
+        """Is for checks. They do not call the loss again, as it may keep scores."""
+        output = (self._ends.end if is_end and self._ends is not None else self._module)(activations.unnamed(inputs))
+        return activations.named(output) if kept.labels is None else _numbered(output)
+
+    def _examine(self, kept: _Pass, *, is_end: bool) -> None:
+        if self._job.examine and torch.is_grad_enabled():
+            if not self._job.inspectors[
+                self.work.stage, is_end
+            ].has_checked:  # or a reversed gradient would have a vote
+                self._inspect(replace(kept, to_check=_copied(kept.inputs)), None, is_end=is_end)
+            began, run = time.monotonic(), functools.partial(self._outputs_of, kept, is_end=is_end)
+            self._job.examine(self.work, is_end, Sample(self._module, run, kept.inputs, self._trained))
+            self._checking_s += time.monotonic() - began
+
+    def _inspect(self, kept: _Pass, gradients: Tensors | None, *, is_end: bool) -> None:
+        """Follows a backward pass, whose answer has yet to leave. Without gradients, it precedes a forward pass."""
         inspector, seed = self._job.inspectors[self.work.stage, is_end], hash((self.work.step, self.weight)) % 2**63
-        function = self._ends.end if is_end and self._ends is not None else self._module
 
         def run(inputs: Tensors) -> Tensors:
-            with seeded(seed, self.device), _in_place(_copy_statistics(self._module)):
-                output = function(activations.unnamed({name: x.clone() for name, x in inputs.items()}))
-                return activations.named(output) if kept.labels is None else _numbered(output)
+            with seeded(seed, self.device), with_buffers(_copy_statistics(self._module)):
+                return self._outputs_of(kept, {name: x.clone() for name, x in inputs.items()}, is_end=is_end)
 
         inspector.count()
         if kept.to_check is not None and inspector.is_due():
             began = time.monotonic()
-            if kept.labels is not None:
+            if kept.labels is not None and gradients is not None:
                 with seeded(seed, self.device):  # any gradient serves but zeros, which the fault may have left
                     given = {name: x.grad for name, x in kept.to_loss.items() if x.grad is not None}
                     gradients = {name: g if g.any() else torch.randn_like(g) for name, g in given.items()}
             with gradients_aside(self._weights):
                 inspector.check(slopes.Probe(run, kept.to_check, gradients, self._module, self._weights))
-            self._checking_s = time.monotonic() - began
+            self._checking_s += time.monotonic() - began
 
     def _back(self, kept: _Pass, outputs: Tensors, gradients: Tensors, *, is_end: bool) -> Tensors:
         """Goes back from the outputs' gradients, or from a loss. Returns the inputs' gradients, and the loss."""
@@ -439,7 +508,7 @@ class Passes:
             self._inspect(kept, gradients, is_end=is_end)
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if self._ends is not None else weight
-        return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
+        return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss} | kept.given
 
 
 def receive(data: torch.Tensor, task: Json, device: torch.device) -> Tensors | Exception:
@@ -509,8 +578,14 @@ def _constants(outputs: Tensors) -> set[str]:
     return {name for name, output in outputs.items() if any(_kind(output)) and not output.requires_grad}
 
 
-def _marked(outputs: Tensors, constants: set[str]) -> Tensors:
-    return outputs | {name + CONSTANT: torch.empty(0, dtype=torch.uint8, device="cpu") for name in sorted(constants)}
+def _marked(outputs: Tensors) -> Tensors:
+    mark = torch.empty(0, dtype=torch.uint8, device="cpu")
+    return outputs | {name + CONSTANT: mark for name in sorted(_constants(outputs))}
+
+
+def _take_likeness(inputs: Tensors) -> Tensors:
+    """It is copied, so that it does not keep the whole parcel in memory."""
+    return {LIKENESS: inputs.pop(LIKENESS).clone()} if LIKENESS in inputs else {}
 
 
 def _tracked(inputs: Tensors) -> Tensors:
@@ -601,25 +676,10 @@ def _copy_statistics(module: torch.nn.Module) -> Buffers:
 
 
 @contextlib.contextmanager
-def _in_place(buffers: Buffers) -> Iterator[None]:
+def with_buffers(buffers: Buffers) -> Iterator[None]:
     """Gives modules other buffers for a while. Their own are not touched, so a second pass does not move them again."""
     with contextlib.ExitStack() as afterwards:
         for owner, name, buffer in buffers:
             afterwards.callback(owner._buffers.__setitem__, name, owner._buffers[name])
             owner._buffers[name] = buffer
         yield
-
-
-def _sketches(outputs: Tensors) -> dict[str, np.ndarray]:
-    return {name: sketch.project([output]) for name, output in outputs.items() if output.is_floating_point()}
-
-
-def _are_as_sent(outputs: Tensors, sent: dict[str, np.ndarray], device: torch.device) -> bool:
-    """Kernels may round otherwise with gradients than without. What is not finite is refused later."""
-    again = _sketches(outputs)
-    mixed = arithmetic.autocast_type(device)
-    return again.keys() == sent.keys() and not any(
-        np.linalg.norm(again[name] - first)
-        > np.linalg.norm(first) * (COARSE if mixed or outputs[name].element_size() < 4 else FINE)
-        for name, first in sent.items()
-    )

@@ -72,8 +72,8 @@ def dials(part: Part) -> Dials:
 
 def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     """The recipe of a part. One whose state is never `saved` may keep anything in it."""
-    if (sent := short.sent_values(part.optimizer)) and not part.may_shorten:
-        raise Error("ShortVectors works only in swarmweave.torch.Optimizer: give the matrices to Muon here")
+    if (sent := short.sent_values(part.optimizer)) and (part.is_outer or not saved):
+        raise Error("ShortVectors does not go with local steps: give the matrices to Muon here")
     if (key := identity(part.optimizer)) not in _first_settings:
         _check_usable(part)
         if saved:

@@ -4,6 +4,8 @@ import contextlib
 import functools
 import logging
 import math
+import os
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -17,7 +19,7 @@ from .. import vectors
 from ..client import Patience
 from ..errors import Aborted, BadInput, Changed, Dropped, Error, Gone, Stale, Stopped, Unavailable, WrongRecipe
 from ..messages import Json, Receipt
-from ..peer import LARGEST_LOSS, Peer, in_background
+from ..peer import LARGEST_LOSS, Peer, in_background, uninterrupted
 from . import edition, recipe, rehearsal, second, usage
 from .desk import Desk
 from .lookahead import Lookahead
@@ -94,7 +96,7 @@ class Replica:
         # Counts the refused hand-ins, and the loads that replace weights which may have been wrong while in use.
         self.doubts = 0
         self._roundings = 0  # those of the doubts that a replay has raised, which on unlike processors any does
-        self._residuals = Residuals()
+        self.residuals = Residuals()
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
         self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
@@ -106,7 +108,7 @@ class Replica:
         self._may_change_in_passes = False  # so a hand-in of no microbatches does not show that the changes are over
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
         self._resting_thread: int | None = None  # the script's, between its calls
-        peer.before_leaving(self._end)
+        peer.before_leaving(self._end, if_interrupted=self._keep)
         if self._follows:
             peer.client.timeout_s = math.inf  # an archive outlasts any rest of its run
 
@@ -206,17 +208,34 @@ class Replica:
 
     def _end(self) -> None:
         """Does what a checkpoint of the last step needs of this trainer, unless the script has rebuilt its model."""
-        threads = {thread.ident for thread in threading.enumerate()} - {threading.get_ident()}
-        if self._resting_thread in threads | {None} or not self.state or self.under_way:
+        if not self._retire():
             return
-        self._is_last = True
-        if self._desk:
-            self._desk.close()
         try:
             if self._can_replay() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
                 self._compute_last(reply)
         except (Error, OSError) as error:
             log.info("leaves the last checkpoint to others: %s", error)
+
+    def _keep(self) -> None:
+        """Leaves the state with the peer, so that after a pause it fetches only the steps that it has missed."""
+        if os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0") != "0" or not self._retire():
+            return
+        try:
+            if self._can_replay() and self._is_untouched():
+                self._save_now(sketch=self._seal.sketch, private=True)
+                log.info("has kept the state after step %d", self._reached.step)
+        except (Error, OSError) as error:
+            log.debug("keeps no state: %s", error)
+
+    def _retire(self) -> bool:
+        """Ends all work, if there is a whole state that no other thread is using."""
+        threads = {thread.ident for thread in threading.enumerate()} - {threading.get_ident()}
+        if self._resting_thread in threads | {None} or not self.state or self.under_way:
+            return False
+        self._is_last = True
+        if self._desk:
+            self._desk.close()
+        return True
 
     def _can_replay(self) -> bool:
         """A load mends any values, types and settings, as after `half` or a load of the best weights."""
@@ -275,12 +294,20 @@ class Replica:
         finally:
             self._saver.shelter()
 
+    def new_pool(self) -> Pool:
+        self._begin_offers()
+        return Pool()
+
+    def _begin_offers(self) -> None:
+        purpose = self.current().stage, self.part.edition, self.doubts - self._roundings
+        self.residuals.begin(self.next_step, self.part.updates, purpose)
+
     def contribute(self, pool: Pool, serial: int, weight: float, loss: float | None, then: Callable[[], None]) -> None:
         """Hands in the part's gradients, as a part of a pipeline's step. Verify first. `then` follows their copying."""
         rehearse_schedule(self.part)
         self._saver.expose()
         loan = contextlib.ExitStack() if pool.path else pool.loan
-        hand_in = loan.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss)) | self._course()
+        hand_in = loan.enter_context(self._packed(weight, loss)) | self._course()
         then()
         pool.serials.append(serial)
         pool.path, pool.weight = pool.path or hand_in.get("input"), pool.weight + weight
@@ -388,21 +415,28 @@ class Replica:
             "weight_left": part.weight_left(part.updates + 1) if part.weight_left else None,
         }
 
+    @contextlib.contextmanager
+    def _packed(self, weight: float, loss: float | None) -> Iterator[Json]:
+        name = secrets.token_hex(8)  # a contribution's serial would not do, as a restarted peer uses it again
+        shorts = self.residuals.offer(name, self.part, weight)
+        with self.peer.packed({**usage.to_average(self.part), **shorts}, weight, loss) as hand_in:
+            del shorts
+            yield hand_in | ({"names": [name]} if self.residuals.has_offers else {})
+
     def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
         """Copies the gradients, and returns the call that hands them in and waits for the average."""
         rehearse_schedule(self.part)
         self.part.own_weight = weight
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
-        offer = self._residuals.offer(self.part, weight, (self.doubts - self._roundings, self.part.edition))
-        hand_in = holding.enter_context(self.peer.packed({**usage.to_average(self.part), **offer.short}, weight, loss))
+        self._begin_offers()
+        hand_in = holding.enter_context(self._packed(weight, loss))
         hand_in |= {"learning_rate_factor": self.part.local_factor, **self._course()}
 
         def average() -> Json:
             with holding:
                 try:
                     # A coded result is decoded into the input's memory, so no other copy of it is made.
-                    request = hand_in | {"step": step, "sketch": sketch, "output": hand_in.get("input")}
-                    reply = self._residuals.hand_in(offer, functools.partial(self.call, "average", **request))
+                    reply = self.call("average", step=step, sketch=sketch, output=hand_in.get("input"), **hand_in)
                 except BadInput as error:
                     self.peer.client.call("result", step=step, checks=True)  # or the trainer would compute it again
                     raise Dropped(f"this peer's gradient is left out: {error}") from error
@@ -455,6 +489,7 @@ class Replica:
         self._shapes = {name: weight.shape for name, weight in self.part.weights().items()}
         self._reach(state)
 
+    @uninterrupted()
     def _apply(self, reply: Json) -> Receipt:
         receipt = Receipt.parse(reply["receipt"])
         if receipt.rolled_back_to is not None:
@@ -462,6 +497,8 @@ class Replica:
         was_refused = any((drop.id, drop.reason) == (self.id, "bad_input") for drop in receipt.dropped)
         if not self._departure:  # a step that is only computed again says nothing of the work under way
             self.doubts += receipt.rolled_back_to is not None or was_refused or SPLIT in receipt.aborted
+        own = [member for member in receipt.listed if member.id == self.id and not receipt.aborted]
+        self.residuals.settle(receipt.step, reply.get("counted", ()), sum(member.weight for member in own))
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()

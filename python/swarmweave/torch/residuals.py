@@ -1,17 +1,15 @@
 """What a replica has yet to send of its gradients, with short vectors. No state holds it, and a joiner has none."""
 
+import functools
 import math
-import secrets
-from collections.abc import Callable
+from collections.abc import Container, Hashable
 from dataclasses import dataclass, field, replace
 
 import torch
 
-from ..errors import Aborted, Dropped
-from ..messages import Json
 from . import arithmetic
 from .part import Part
-from .short import shortened
+from .short import bases_of
 
 # A side that is longer than this and than the other is whitened by its diagonal: its covariance would be huge.
 LONGEST = 1024
@@ -42,7 +40,7 @@ class Whitener:
         moment = (1 - STRIDE / SPAN) * self.moment + _unit(matrix @ matrix.T)
         if count % SPAN and count not in (2 * STRIDE, 5 * STRIDE):
             return replace(self, moment=moment)
-        return Whitener(moment, _inverse_root(_over(moment, moment.diagonal().mean())))
+        return Whitener(moment, inverse_root(_over(moment, moment.diagonal().mean())))
 
     def __call__(self, matrix: torch.Tensor) -> torch.Tensor:
         assert self.gains is not None
@@ -68,64 +66,93 @@ class Residual:
 
 @dataclass(frozen=True)
 class Offer:
-    """A hand-in's `short` values by name, and the `rests` that they leave if it counts."""
+    """What one contribution leaves of each matrix that it has used, if it counts."""
 
-    updates: int
-    short: dict[str, torch.Tensor] = field(default_factory=dict)
-    rests: dict[torch.Tensor, Residual] = field(default_factory=dict)
+    weight: float
+    rests: dict[str, Residual] = field(default_factory=dict)
 
 
 class Residuals:
-    """A replica's. Only a hand-in that has counted changes them."""
+    """A replica's. Only a receipt changes them, and only by the contributions that it counts.
+
+    Each contribution to a step carries the same residual, so it does not matter which of the others count. What they
+    leave is averaged by their weights, as what they send is.
+    """
 
     def __init__(self) -> None:
-        self._kept: dict[torch.Tensor, Residual] = {}
+        self._kept: dict[str, Residual] = {}
+        self._offers: dict[Hashable, Offer] = {}  # until their step's receipt comes
         self._purpose: object = None
-        self._updates = 0  # that the part had at the last hand-in that counted
+        self._step = self._updates = 0  # of the offers, and those that the part has before it
+        self._counted_at = 0  # the updates that it had at the last offer that counted
+
+    @property
+    def has_offers(self) -> bool:
+        return bool(self._offers)
+
+    def begin(self, step: int, updates: int, purpose: object) -> None:
+        """Comes before a step's offers. Another `purpose` than the last says that all earlier gradients are void.
+
+        So they are if nothing has told what became of an offer: none may count twice.
+        """
+        if self._offers or purpose != self._purpose or not 0 < updates - self._counted_at <= SPAN:
+            self._kept = {}
+        self._offers, self._purpose, self._step, self._updates = {}, purpose, step, updates
 
     @torch.no_grad()
-    def offer(self, part: Part, weight: float, purpose: object) -> Offer:
-        """Shortens the part's gradients. Another `purpose` than the last says that all earlier ones are void.
+    def offer(self, key: Hashable, part: Part, weight: float) -> dict[str, torch.Tensor]:
+        """Shortens the part's gradients, for the contribution that a receipt will know by that key.
 
         It leaves what is sent in each gradient's place: a look-ahead by the gradient itself is worse than none.
         """
-        if purpose != self._purpose or not 0 < part.updates - self._updates <= SPAN:
-            self._kept, self._purpose = {}, purpose
-        owners, offer = shortened(part.optimizer), Offer(part.updates)
-        if not owners:
-            return offer
-        with arithmetic.updating(list(owners)):
-            for name, matrix in ((name, matrix) for name, matrix in part.parameters().items() if matrix in owners):
-                owner, group = owners[matrix]
-                bases = owner.bases(matrix, group)
-                if not weight or matrix.grad is None:
-                    offer.short[name] = matrix.new_zeros(bases.values)
-                elif not (norm := (gradient := matrix.grad.float()).norm()).isfinite():
-                    offer.short[name] = norm.expand(bases.values)  # which the peer refuses
-                else:
-                    rest = offer.rests[matrix] = self._of(matrix).plus(gradient)
-                    offer.short[name] = bases.shorten(rest.unsent)
-                    rest.unsent.sub_(sent := bases.expand(offer.short[name]))
-                    matrix.grad = sent.to(matrix.dtype)
-        return offer
+        offer, shorts = Offer(weight), {}
+        for name, matrix, bases in bases_of(part.optimizer, part.parameters()):
+            if not weight or matrix.grad is None:
+                shorts[name] = matrix.new_zeros(bases.values)
+            elif not (norm := (gradient := matrix.grad.float()).norm()).isfinite():
+                shorts[name] = norm.expand(bases.values)  # which the peer refuses
+            else:
+                with arithmetic.updating([matrix]):
+                    rest = offer.rests[name] = self._of(name, matrix).plus(gradient)
+                    shorts[name] = bases.shorten(rest.unsent)
+                    rest.unsent.sub_(sent := bases.expand(shorts[name]))
+                matrix.grad = sent.to(matrix.dtype)
+        if shorts and weight:
+            self._offers[key] = offer
+        return shorts
 
-    def hand_in(self, offer: Offer, average: Callable[..., Json]) -> Json:
-        """Makes the request. If nothing tells that it has counted, or has not, the residuals go: none counts twice."""
-        if not offer.rests:
-            return average()
-        name, before, self._kept = secrets.token_hex(8), self._kept, {}
-        try:
-            reply = average(names=[name])
-        except (Aborted, Dropped):
-            self._kept = before
-            raise
-        if name in reply.get("counted", ()):
-            self._kept, self._updates = before | offer.rests, offer.updates
-        return reply
+    @torch.no_grad()
+    def foresee(self, part: Part, sums: dict[torch.Tensor, torch.Tensor], weight: float) -> None:
+        """Replaces each short matrix's sum of gradients by what an offer of it would send, times the weight."""
+        for name, matrix, bases in bases_of(part.optimizer, part.parameters()):
+            if weight and matrix in sums:
+                with arithmetic.updating([matrix]):
+                    unsent = self._of(name, matrix).plus(sums[matrix].float() / weight).unsent
+                    sums[matrix] = bases.expand(bases.shorten(unsent)).mul_(weight)
 
-    def _of(self, matrix: torch.Tensor) -> Residual:
+    def settle(self, step: int, counted: Container[Hashable], weight: float) -> None:
+        """Takes a receipt's word: the keys that it counts, and the weight that it has of this peer."""
+        if step != self._step or not self._offers:
+            return
+        offers, self._offers = [offer for key, offer in self._offers.items() if key in counted], {}
+        if offers:
+            self._kept |= {name: self._mean(name, offers) for name in {name for o in offers for name in o.rests}}
+            self._counted_at = self._updates
+        elif weight:  # it may be an offer whose key a restarted peer has lost
+            self._kept = {}
+
+    def _mean(self, name: str, offers: list[Offer]) -> Residual:
+        """A contribution that has not used the matrix has left its residual as it was."""
+        first = next(offer.rests[name] for offer in offers if name in offer.rests)
+        if len(offers) == 1:
+            return first
+        before, total = self._of(name, first.unsent), sum(offer.weight for offer in offers)
+        shares = (offer.rests.get(name, before).unsent * (offer.weight / total) for offer in offers)
+        return replace(first, unsent=functools.reduce(torch.add, shares))
+
+    def _of(self, name: str, matrix: torch.Tensor) -> Residual:
         """A model may be moved to another device."""
-        kept = self._kept.get(matrix)
+        kept = self._kept.get(name)
         return kept if kept and kept.unsent.device == matrix.device else Residual(matrix.new_zeros(()))
 
 
@@ -141,7 +168,7 @@ def _unit(tensor: torch.Tensor) -> torch.Tensor:
     return _over(tensor, tensor.norm())
 
 
-def _inverse_root(covariance: torch.Tensor) -> torch.Tensor:
+def inverse_root(covariance: torch.Tensor) -> torch.Tensor:
     """Of the damped matrix, up to a factor, by Newton and Schulz. `eigh` fails on many rows of zeros."""
     inverse = identity = torch.eye(len(covariance), dtype=covariance.dtype, device=covariance.device)
     root = _unit(covariance + DAMPING * identity)

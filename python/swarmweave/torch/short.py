@@ -3,13 +3,15 @@
 This is what all replicas share. What each keeps to itself is in residuals.py: journal/702-short-vectors.md.
 """
 
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import torch
 from torch.optim.optimizer import ParamsT
 
 from ..errors import Error
+from . import arithmetic
 from .joined import owned_groups
 from .sketch import pattern
 
@@ -44,7 +46,7 @@ class ShortVectors(torch.optim.Optimizer):
     """An optimizer for matrices, of which a peer sends `shorter` times fewer values. Give the rest to another.
 
     It moves a matrix by an orthogonal update, whose root mean square is about `lr`. It has no momentum, as what a peer
-    has not sent yet acts as one. So it learns well only inside `swarmweave.torch.Optimizer`, which keeps that.
+    has not sent yet acts as one. So it learns well only inside `Optimizer` or `Stage`, which keep that.
     """
 
     def __init__(self, params: ParamsT, lr: float = 1e-3, weight_decay: float = 0.1, shorter: float = 8) -> None:
@@ -86,21 +88,39 @@ def rank_of(weight: torch.Tensor, group: dict[str, Any]) -> int:
     return max(1, round(float(weight.numel() / sum(weight.shape) / group["shorter"])))
 
 
-def shortened(optimizer: torch.optim.Optimizer) -> dict[torch.Tensor, tuple[ShortVectors, dict[str, Any]]]:
+def _shortened(optimizer: torch.optim.Optimizer) -> dict[torch.Tensor, tuple[ShortVectors, dict[str, Any]]]:
     """Gives the owner and the group of each matrix that travels short."""
     groups = [(owner, group) for owner, group in owned_groups(optimizer) if isinstance(owner, ShortVectors)]
     return {weight: (owner, group) for owner, group in groups for weight in group["params"] if weight.requires_grad}
 
 
 def sent_values(optimizer: torch.optim.Optimizer) -> dict[torch.Tensor, int]:
-    return {weight: sum(weight.shape) * rank_of(weight, group) for weight, (_, group) in shortened(optimizer).items()}
+    return {weight: sum(weight.shape) * rank_of(weight, group) for weight, (_, group) in _shortened(optimizer).items()}
+
+
+def bases_of(
+    optimizer: torch.optim.Optimizer, parameters: Mapping[str, torch.Tensor]
+) -> Iterator[tuple[str, torch.Tensor, Bases]]:
+    """Lists those of the parameters that travel short, each with its name and its bases."""
+    owners = _shortened(optimizer)
+    for name, matrix in parameters.items():
+        if matrix in owners:
+            owner, group = owners[matrix]
+            with arithmetic.updating([matrix]):
+                bases = owner.bases(matrix, group)
+            yield name, matrix, bases
+
+
+@functools.lru_cache(16)
+def _filling(count: int, device: torch.device) -> torch.Tensor:
+    return torch.from_numpy(pattern("filling", count)).to(device)
 
 
 def _orthonormal(side: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
     """Gives the nearest orthonormal columns once they are filled, and the same without the filling."""
     own = (side.cpu() if side.is_mps else side).double()  # which has no float64
     own = own / own.square().mean().sqrt().clamp(min=1e-300)
-    filled = own + FILLING * torch.from_numpy(pattern("filling", own.numel())).view_as(own).to(own)
+    filled = own + FILLING * _filling(own.numel(), own.device).view_as(own).double()
     values, vectors = torch.linalg.eigh(filled.T @ filled)
     root = vectors * values.rsqrt() @ vectors.T
     return (filled @ root).to(side), (own @ root).to(side)

@@ -93,18 +93,26 @@ def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     return np.asarray((mixing * columns).sum(axis=1))
 
 
+@torch.no_grad()
+def project_in_place(tensor: torch.Tensor) -> torch.Tensor:
+    """Is `project` in float32, on the tensor's own device."""
+    with whole_products(), torch.autocast(tensor.device.type, enabled=False):
+        columns = torch.cat([sums.view(-1, COLUMNS) for sums in _block_sums([tensor])]).sum(0)
+        return torch.mv(_factors("columns", VALUES * COLUMNS, tensor.device).view(VALUES, COLUMNS), columns)
+
+
 def _block_sums(tensors: Iterable[torch.Tensor]) -> list[torch.Tensor]:
-    """A GPU takes many blocks in a launch. A CPU takes one, which its cache holds."""
+    """A GPU takes many blocks in a launch. A CPU takes one for each thread, whose cache holds it."""
     found, index = [], 0
     for joined in join_small(tensors):
-        batched = 0 if joined.is_cpu else len(joined) - len(joined) % BLOCK
+        batched, size = len(joined) - len(joined) % BLOCK, BLOCK * (torch.get_num_threads() if joined.is_cpu else BATCH)
         with torch.autocast(joined.device.type, enabled=False):
-            for start in range(0, batched, BATCH * BLOCK):
-                blocks = joined[start : min(batched, start + BATCH * BLOCK)].view(-1, BLOCK // COLUMNS, COLUMNS)
+            for start in range(0, batched, size):
+                blocks = joined[start : min(batched, start + size)].view(-1, BLOCK // COLUMNS, COLUMNS)
                 found.append(torch.bmm(_factors_of_many(index, len(blocks), blocks.device), blocks.float()))
                 index += len(blocks)
-            for start in range(batched, len(joined), BLOCK):
-                found.append(_add_rows(joined[start : start + BLOCK], index))
+            if batched < len(joined):
+                found.append(_add_rows(joined[batched:], index))
                 index += 1
     return found
 

@@ -42,7 +42,7 @@ class Probe:
 
     run: Callable[[Tensors], Tensors]
     inputs: Tensors
-    gradients: Tensors  # of the outputs
+    gradients: Tensors | None  # of the outputs, or None for random ones
     module: torch.nn.Module
     weights: Sequence[torch.Tensor]
 
@@ -56,7 +56,7 @@ class Inspector:
     """Checks a module's first microbatch, and then one as often as its share of the work allows."""
 
     def __init__(self) -> None:
-        self._wait = 0.0  # in microbatches
+        self._wait, self.has_checked = 0.0, False  # in microbatches
         self._usual = {"weights": _Slope(20, 1), "inputs": _Slope(14, 1)}  # the last that was found
 
     def is_due(self) -> bool:
@@ -76,7 +76,7 @@ class Inspector:
             log.warning("this microbatch's gradient could not be checked: %.300r", error)
         finally:
             torch.clear_autocast_cache()  # it has 16-bit copies of the moved weights
-        self._wait = trial.cost / (1 + BACKWARD_COST) / SHARE
+        self._wait, self.has_checked = trial.cost / (1 + BACKWARD_COST) / SHARE, True
 
     def _judge(self, trial: "_Trial") -> None:
         handed, passed = trial.backward()
@@ -153,7 +153,7 @@ class _Trial:
     def __init__(self, probe: Probe) -> None:
         self._probe, self.cost, self.base = probe, 0, 0.0
         self.weights = [weight for weight in probe.weights if weight.requires_grad]
-        self.is_reversed_on_purpose = False
+        self._gradients, self.is_reversed_on_purpose = probe.gradients or {}, False
 
     def backward(self, scale: float = 1) -> tuple[Gradients, Gradients]:
         """Gives the gradients of the weights, and those of the inputs."""
@@ -164,7 +164,7 @@ class _Trial:
         self.base, self.cost = self._value_of(outputs), self.cost + BACKWARD_COST
         for node in _own_functions(list(outputs.values())):
             node.register_hook(self._note_reversal)
-        arithmetic.backward(outputs, {name: self._probe.gradients[name] * scale for name in outputs})
+        arithmetic.backward(outputs, {name: self._gradients[name] * scale for name in outputs})
         return _gradients_of(self.weights), _gradients_of(leaves)
 
     def value(self, direction: Gradients, length: float) -> float:
@@ -179,17 +179,19 @@ class _Trial:
 
     def least_slope(self) -> float:
         """A smaller gradient may have become zero on its way."""
-        tensors = [*self.weights, *self._probe.gradients.values()]
+        tensors = [*self.weights, *self._gradients.values()]
         types = [x.dtype for x in tensors] + [arithmetic.autocast_type(tensors[0].device) or torch.float32]
         return math.sqrt(max(torch.finfo(dtype).tiny for dtype in types))
 
     def _run(self, inputs: Tensors) -> Tensors:
         self.cost += 1
         outputs = self._probe.run(inputs)
-        return {name: x for name, x in outputs.items() if name in self._probe.gradients and x.requires_grad}
+        if self._probe.gradients is None and not self._gradients:
+            self._gradients = {name: _drawn_like(x) for name, x in outputs.items() if x.requires_grad}
+        return {name: x for name, x in outputs.items() if name in self._gradients and x.requires_grad}
 
     def _value_of(self, outputs: Tensors) -> float:
-        return sum(_dot(output, self._probe.gradients[name]) for name, output in outputs.items())
+        return sum(_dot(output, self._gradients[name]) for name, output in outputs.items())
 
     def _note_reversal(self, given: Sequence[torch.Tensor | None], taken: Sequence[torch.Tensor | None]) -> None:
         """Nobody writes by mistake a Function that hands on what it takes, times a number from 0 down."""
@@ -277,6 +279,10 @@ def _steepest_at_random(trial: _Trial, like: Gradients, length: float) -> Gradie
 
     unit = math.sqrt(sum(x.numel() for x in like))
     return max(map(drawn, range(WITNESSES)), key=lambda way: abs(trial.value(way, length / unit) - trial.base))
+
+
+def _drawn_like(x: torch.Tensor) -> torch.Tensor:
+    return torch.randn(x.shape, generator=torch.Generator(x.device).manual_seed(0), device=x.device, dtype=x.dtype)
 
 
 def _dot(one: torch.Tensor, other: torch.Tensor) -> float:

@@ -1,6 +1,7 @@
 """Pipeline-parallel training."""
 
 import copy
+import functools
 import itertools
 import re
 from collections.abc import Callable
@@ -16,8 +17,9 @@ from .activations import CODECS, Activation, Codec
 from .basis import Basis, check_copyable
 from .checkpoint import parameters_of
 from .desk import Desk, Sitting
+from .examination import Examination
 from .part import Part
-from .passes import Job, Passes, Work, mean_loss
+from .passes import Job, Passes, Sample, Work, mean_loss
 from .replica import MENDABLE, Pool, Replica, State
 
 # Options of the data-parallel wrappers, and why a pipeline has none of them.
@@ -44,7 +46,10 @@ class Stage:
     - With `overlap`, the next step's microbatches run while a step is averaged. All trainers of a run must agree on it.
     - Microbatches keep what their backward pass needs while memory is to spare, or up to `most_graphs` of them. The
       others keep only their input, and are computed again.
-    - With `check_gradients`, a trainer stops if all its gradients are turned around, zeroed, or scaled by hooks.
+    - With `check_gradients`, a trainer stops if all its gradients are turned around, zeroed, or scaled by hooks, or if
+      it computes others than the rest of its stage.
+    - `repeatable` promises that the module's output follows from its input, its weights and the global generators
+      alone. A pass that is made again may then be near the first, where otherwise it must have the same bits.
     """
 
     def __init__(
@@ -71,6 +76,10 @@ class Stage:
         most_graphs: int | None = None,
         prefetch: Callable[[int], object] | None = None,
         check_gradients: bool = True,
+        # Off by default, as nothing can check that promise. With overlap or on unlike GPUs it spares the later stages
+        # their passes in a repair, which in simulation gains 2 to 16 points of goodput under churn. Set it unless the
+        # module has a generator or a counter of its own (journal/905-the-same-bits-or-a-whole-trip.md).
+        repeatable: bool = False,
         **declined: Never,
     ) -> None:
         for option in declined:
@@ -109,7 +118,13 @@ class Stage:
             ties.refuse_untrained(value, output, own)
             return value
 
-        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch, check_gradients)
+        examination_of = functools.cache(functools.partial(Examination, peer, stand_aside=self._desk.stand_aside))
+
+        def examine(work: Work, is_end: bool, sample: Sample) -> None:
+            examination_of(work.stage, is_end=is_end).attend(work.step, sample)
+
+        checks = check_gradients, overlap, examine if check_gradients else None
+        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch, *checks, repeatable)
         if run.missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part, self._desk)
@@ -167,18 +182,19 @@ class Stage:
             estimate.lend()
 
     def _step(self) -> Work:
-        replica, before = self._replica, self._replica.current()
+        replica, before, loads = self._replica, self._replica.current(), self._replica.loads
         if self.part.has_moved():
             self._desk.close()
         replica.verify()
         replica.catch_up()
         state = replica.current()
-        if state != before:  # in its history, if in nothing else
+        # A loaded state may be of another history. A step that was only applied leaves the work ahead as sound as ever.
+        if state != before and replica.loads != loads:
             self._desk.close()
         if state.step != before.step or not (sitting := self._sit(state)):
             replica.current()
             return Work(state.stage, before.step + 1)
-        pool, work = Pool(), sitting.passes.work
+        pool, work = replica.new_pool(), sitting.passes.work
         contributed: list[Work] = []  # what had been done by each contribution
         try:
             self._serve(sitting, pool, contributed)
@@ -214,7 +230,7 @@ class Stage:
         }
         self._desk.keep(premises)
         part.optimizer.zero_grad()
-        new = {step: Basis(part) for step in premises if step not in self._desk.sittings}
+        new = {step: Basis(part, replica.residuals) for step in premises if step not in self._desk.sittings}
         if not (shown := replica.vouch()):  # after the copies and their fingerprints are made
             return None
         for step, basis in new.items():

@@ -19,7 +19,7 @@ from .fingerprint import Sums, fingerprint, hashed, sums
 from .joined import hooks_of, members, name_of
 from .part import Part
 from .short import ShortVectors
-from .undo import Undo, note_draws
+from .undo import Scratch, Undo, note_draws
 
 # A bucket has so many weights, or one tensor. Its copy, with gradients and state, is all the memory that this takes.
 BUCKET_VALUES = 1 << 24
@@ -123,19 +123,20 @@ class Twice:
         if not _is_per_tensor(part.optimizer):
             self._step_whole(step)
             return
+        scratch = Scratch()
         for bucket in self._buckets:
             with _only(part.optimizer, bucket):
-                undo = self._undo(bucket)
+                undo = self._undo(bucket, scratch)
                 step()
                 self._outputs += map(sums, state_of(part, [bucket]))
                 self._go_back(undo, [bucket])
                 del undo
                 step()
 
-    def _undo(self, bucket: Bucket) -> Callable[[], None]:
+    def _undo(self, bucket: Bucket, scratch: Scratch) -> Callable[[], None]:
         state = self._part.optimizer.state
         new = [weight for weight in bucket if weight not in state]
-        undo = Undo([*(weight for weight in bucket if weight.requires_grad), *map(state.get, bucket)])
+        undo = Undo([*(weight for weight in bucket if weight.requires_grad), *map(state.get, bucket)], scratch=scratch)
 
         def undo_all() -> None:
             undo()

@@ -17,19 +17,45 @@ from torch.utils._pytree import tree_leaves
 
 from .memory import free_on
 
+LEAST_PLACED_BYTES = 1 << 20
+
+
+class Scratch:
+    """Host memory for one undo after another. A copy into fresh pages takes several times as long."""
+
+    def __init__(self) -> None:
+        self._bytes = torch.empty(0, dtype=torch.uint8, device="cpu")
+
+    def places_for(self, tensors: list[torch.Tensor]) -> dict[int, torch.Tensor]:
+        """Gives room for each that is large and plain, by its id. It takes back all room that it gave before."""
+        large = [t for t in tensors if _is_plain(t) and t.nbytes >= LEAST_PLACED_BYTES]
+        sizes = [t.nbytes + -t.nbytes % 64 for t in large]
+        if sum(sizes) > len(self._bytes):
+            self._bytes = torch.from_numpy(np.empty(sum(sizes), np.uint8))  # numpy asks for huge pages
+        rooms = self._bytes[: sum(sizes)].split(sizes)
+        return {id(t): room[: t.nbytes].view(t.dtype).view(t.shape) for t, room in zip(large, rooms, strict=True)}
+
+
+def _is_plain(tensor: torch.Tensor) -> bool:
+    is_dense = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.layout == torch.strided
+    return is_dense and tensor.is_cpu and tensor.is_contiguous()
+
 
 class Undo:
     """Copies all that can be reached from the roots, through containers, optimizers and schedulers."""
 
     @torch.no_grad()
-    def __init__(self, roots: Iterable[Any], but: Iterable[Any] = ()) -> None:
+    def __init__(self, roots: Iterable[Any], but: Iterable[Any] = (), scratch: Scratch | None = None) -> None:
         self._seen = set(map(id, but))
         self._steps: list[Callable[[], object]] = []
         self._tensors: list[torch.Tensor] = []
         self._others: list[tuple[torch.Tensor, torch.Tensor]] = []
         self._note(roots)
-        homes = _homes(self._tensors)
-        self._copies = [t.clone() if t.is_cpu else t.to(homes[t.device], copy=True) for t in self._tensors]
+        homes, places = _homes(self._tensors), (scratch or Scratch()).places_for(self._tensors)
+        self._copies = [
+            places[id(t)].copy_(t) if id(t) in places else t.clone() if t.is_cpu else t.to(homes[t.device], copy=True)
+            for t in self._tensors
+        ]
 
     @torch.no_grad()
     def __call__(self) -> None:

@@ -79,11 +79,9 @@ def _room_for_short(part: Part) -> dict[str, torch.Tensor]:
 
 
 def _expand(shorts: dict[str, torch.Tensor], into: dict[str, torch.Tensor], part: Part) -> None:
-    owners, parameters = short.shortened(part.optimizer), part.parameters()
-    with arithmetic.updating(list(owners)):
-        for name, values in shorts.items():
-            owner, group = owners[parameters[name]]
-            into[name].copy_(owner.bases(parameters[name], group).expand(values))
+    for name, matrix, bases in short.bases_of(part.optimizer, part.parameters()) if shorts else ():
+        with arithmetic.updating([matrix]):
+            into[name].copy_(bases.expand(shorts[name]))
 
 
 def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:

@@ -1,12 +1,15 @@
 """Trains a Hugging Face causal model with Swarmweave, from a settings file."""
 
 import argparse
+import gc
 import importlib
 import logging
 import os
 import sys
 from collections.abc import Sequence
 from pathlib import Path
+from types import ModuleType
+from typing import cast
 
 from ..errors import Error
 from . import settings
@@ -48,6 +51,14 @@ def _parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _tune_for_shard() -> None:
+    # transformers imports torch if it finds it, which takes seconds and 700 MB, and else says that it is missing.
+    sys.modules.setdefault("torch", cast(ModuleType, None))
+    os.environ.setdefault("TRANSFORMERS_NO_ADVISORY_WARNINGS", "1")
+    gc.set_threshold(100_000)  # or a third of the imports' time goes on looking for garbage
+    sys.setswitchinterval(0.0002)  # the threads that feed the workers need Python's lock several times for each batch
+
+
 def main(arguments: Sequence[str] | None = None) -> None:
     flags = (parser := _parser()).parse_args(arguments)
     if flags.command == "shard" and (flags.length < 2 or flags.held_out < 0):
@@ -57,7 +68,10 @@ def main(arguments: Sequence[str] | None = None) -> None:
     try:
         if "file" in flags:  # before the slow imports, so that a typo is told at once
             flags.settings = settings.read(flags.file)
-        getattr(importlib.import_module(".commands", __package__), flags.command)(flags)
+        module = ".corpus_commands" if flags.command in ("shard", "merge") else ".commands"
+        if arguments is None and flags.command == "shard":  # the process is all its own
+            _tune_for_shard()
+        getattr(importlib.import_module(module, __package__), flags.command)(flags)
     except SystemExit:  # as `Stopped` is, though it is an `Error` too
         raise
     except KeyboardInterrupt:

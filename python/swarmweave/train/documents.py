@@ -5,7 +5,9 @@ and zstd, so those are imported where they are used.
 """
 
 import bz2
+import contextlib
 import csv
+import functools
 import gzip
 import importlib
 import io
@@ -25,7 +27,8 @@ from . import forms
 from .forms import Form
 
 READ_CHARACTERS = 1 << 16
-ROWS_AT_ONCE = 1024
+ROWS_AT_ONCE, READ_BYTES = 1024, 1 << 20
+ZSTD_WINDOW_BITS = 31  # as of `zstd --long=31`, which some large corpora use. Only such a file takes that memory.
 FIELD_CHARACTERS = (1 << 31) - 1  # csv refuses long fields otherwise
 # A file in which over half of the records are bad is not what it was taken for. That is judged from so many on.
 FAIR_SAMPLE = 1000
@@ -39,7 +42,7 @@ def _zstd() -> Any:
 
 
 def _open_zstd(*arguments: Any) -> Any:
-    return _zstd().open(*arguments)
+    return _zstd().open(*arguments, options={_zstd().DecompressionParameter.window_log_max: ZSTD_WINDOW_BITS})
 
 
 _UNPACKERS: dict[str, Callable[..., Any]] = {
@@ -89,22 +92,22 @@ class Reader:
                 yield from self._read_text(path, named, unpack(stored) if unpack else stored)
 
     def _read_text(self, path: Path, named: Form | None, file: IO[bytes]) -> Iterator[Document]:
-        text = io.TextIOWrapper(file, "utf-8-sig")
-        start = next(_checked(path, lambda: text.read(READ_CHARACTERS)), "")
-        rest = _checked(path, text.readline)
-        if start.lstrip().startswith("{"):
-            start += next(rest, "")
+        """A stray byte spoils only its own line of JSON. In any other form it could hide where a document ends."""
+        text, checked = io.TextIOWrapper(file, "utf-8-sig", "surrogateescape"), functools.partial(_checked, path)
+        portions, rest = _unpacked(path, lambda: text.read(READ_CHARACTERS)), _unpacked(path, text.readline)
+        start = next(portions, "")
+        start = start + next(rest, "") if start.lstrip().startswith("{") else checked(start)
         form = self.form or forms.by_start(path, named, start)
         if form is Form.TEXT:
             self.tally.documents += bool(start)
-            yield itertools.chain([start], _checked(path, lambda: text.read(READ_CHARACTERS)))
+            yield map(checked, itertools.chain([start], portions))
             return
         lines = itertools.chain(io.StringIO(start + next(rest, "")), rest)
         if form is Form.JSONL:
             yield from self._texts(path, "line", self._json_rows(lines))
         else:
             delimiters = "\t" if form is Form.TSV else forms.DELIMITERS
-            yield from self._texts(path, "row", self._table_rows(path, lines, delimiters))
+            yield from self._texts(path, "row", self._table_rows(path, map(checked, lines), delimiters))
 
     def _texts(self, path: Path, unit: str, rows: Iterable[tuple[int, object]]) -> Iterator[str]:
         seen, bad, first_bad = 0, 0, ""
@@ -129,7 +132,7 @@ class Reader:
         try:
             value.encode()
         except UnicodeEncodeError:
-            return "has half of a surrogate pair"
+            return "has a byte that is not UTF-8, or half of a surrogate pair"
         return ""
 
     def _json_rows(self, lines: Iterable[str]) -> Iterator[tuple[int, object]]:
@@ -167,10 +170,11 @@ class Reader:
         from pyarrow import ArrowException, parquet
 
         try:
-            table = parquet.ParquetFile(file)
+            # By default it keeps all that it has read, and takes a row group's column whole.
+            table = parquet.ParquetFile(file, pre_buffer=False, buffer_size=READ_BYTES)
             if self.column not in table.schema_arrow.names:
                 raise Error(f"{path} {self._lacks_column(table.schema_arrow.names)}. --column names the text")
-            batches = table.iter_batches(ROWS_AT_ONCE, columns=[self.column])
+            batches = table.iter_batches(ROWS_AT_ONCE, columns=[self.column], use_threads=False)
             yield from enumerate(itertools.chain.from_iterable(batch.column(0).to_pylist() for batch in batches), 1)
         except (ArrowException, OSError, UnicodeDecodeError) as error:
             raise Error(f"{path} is not a whole Parquet file: {error}") from error
@@ -184,15 +188,17 @@ class _Flaw:
     why: str
 
 
-def _checked(path: Path, read: Callable[[], str]) -> Iterator[str]:
+def _checked(path: Path, text: str) -> str:
+    with contextlib.suppress(UnicodeEncodeError):
+        if b"\0" not in text.encode():
+            return text
+    kinds = ", ".join([".parquet", *_UNPACKERS])
+    raise Error(f"{path} is not text in UTF-8, nor named as one of {kinds}: save, unpack or name it so")
+
+
+def _unpacked(path: Path, read: Callable[[], str]) -> Iterator[str]:
     """Gives what `read` does, until the file ends."""
     try:
-        for text in iter(read, ""):
-            if "\0" in text:
-                raise UnicodeError("it has zero bytes")
-            yield text
-    except UnicodeError as error:
-        kinds = ", ".join([".parquet", *_UNPACKERS])
-        raise Error(f"{path} is not text in UTF-8, nor named as one of {kinds}: save, unpack or name it so") from error
+        yield from iter(read, "")
     except (OSError, EOFError, zlib.error, lzma.LZMAError, _zstd().ZstdError) as error:
         raise Error(f"{path} cannot be unpacked or read: {error}") from error

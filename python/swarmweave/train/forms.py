@@ -66,7 +66,7 @@ def by_name(name: str) -> Form | None:
 def by_start(path: PurePath, named: Form | None, start: str) -> Form:
     """Settles a file whose name leaves doubt. `start` has its first line whole, if that begins like JSON."""
     start = start.lstrip()
-    refuse_pointer(path, start[:POINTER_BYTES].encode())
+    refuse_pointer(path, start[:POINTER_BYTES].encode(errors="replace"))
     if named in (Form.CSV, Form.TSV):
         return named
     if _is_json(start.partition("\n")[0], dict):

@@ -15,8 +15,9 @@ from ..torch import Part, ShortVectors, causal_lm, sample_at
 from ..torch.activations import Codec
 from ..torch.joined import join
 from . import hollow, text
+from .hub import fetch
 from .mixture import Mixture
-from .model import exported_config, fetch, fingerprint, generation_config
+from .model import exported_config, fingerprint, generation_config
 from .settings import Settings
 from .shards import Data, Tokens
 
@@ -142,24 +143,33 @@ class Job:
         settings, weights = self.settings, [weight for weight in module.parameters() if weight.requires_grad]
         spared = {id(weight) for weight in weights if weight.dim() <= 1}
         spared |= set() if self.decays_by_shape else _norms_and_biases(module)
-        hidden = _hidden_matrices(module) - spared if settings.optimizer == "muon" else set()
-        short = {id(weight) for weight in weights if weight.dim() == 2} - spared if settings.shorter > 1 else set()
+        rates, matrices = self.own_rates(module), {id(weight) for weight in weights if weight.dim() == 2} - spared
+        hidden = matrices - rates.keys() if settings.optimizer == "muon" else set()
+        short = matrices if settings.shorter > 1 else set()
         decaying = [w for w in weights if id(w) not in spared and id(w) not in hidden and id(w) not in short]
-        groups: list[dict[str, Any]] = [
-            {"params": decaying, "weight_decay": settings.weight_decay},
-            {"params": [w for w in weights if id(w) in spared], "weight_decay": 0.0},
+        groups = [
+            *_by_rate(decaying, rates, settings.weight_decay),
+            *_by_rate([w for w in weights if id(w) in spared], {}, 0.0),
         ]
         optimizers: list[torch.optim.Optimizer] = []
-        if matrices := [w for w in weights if id(w) in hidden]:
+        if own := [w for w in weights if id(w) in hidden]:
             if not hasattr(torch.optim, "Muon"):
                 raise Error(f'optimizer = "muon" needs torch 2.9 or later, and this is {torch.__version__}')
             rate, decay = settings.learning_rate, settings.weight_decay  # scaled so, both suit AdamW too
-            optimizers.append(torch.optim.Muon(matrices, rate, decay, adjust_lr_fn="match_rms_adamw"))
-        if matrices := [w for w in weights if id(w) in short]:
-            optimizers.append(ShortVectors(matrices, settings.learning_rate, settings.weight_decay, settings.shorter))
-        if groups := [group for group in groups if group["params"]]:
+            optimizers.append(torch.optim.Muon(own, rate, decay, adjust_lr_fn="match_rms_adamw"))
+        if short_groups := _by_rate([w for w in weights if id(w) in short], rates, settings.weight_decay):
+            optimizers.append(ShortVectors(short_groups, settings.learning_rate, shorter=settings.shorter))
+        if groups:
             optimizers.append(torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True))
         return join(optimizers, [LambdaLR(each, lambda updates: settings.rate_share(updates)) for each in optimizers])
+
+    def own_rates(self, module: torch.nn.Module) -> dict[int, float]:
+        """Those of the weights that Muon does not take: the embeddings and the head. 0 is the common rate."""
+        model: Any = getattr(module, "whole_model", module)
+        embeddings = [owner for owner in model.modules() if isinstance(owner, torch.nn.Embedding)]
+        rates = dict.fromkeys(embeddings, self.settings.embedding_rate)
+        rates |= dict.fromkeys(filter(None, [model.get_output_embeddings()]), self.settings.head_rate)
+        return {id(weight): rate for owner, rate in rates.items() for weight in owner.parameters()}
 
     def loss(self, logits: torch.Tensor, tokens: torch.Tensor) -> tuple[torch.Tensor, float]:
         """Gives a mean and its weight. A script may derive a job with another loss, and pass it to `loops.train`."""
@@ -215,13 +225,14 @@ def _norms_and_biases(module: torch.nn.Module) -> set[int]:
     }
 
 
-def _hidden_matrices(module: torch.nn.Module) -> set[int]:
-    """All matrices but the embeddings and the head."""
-    model: Any = getattr(module, "whole_model", module)
-    ends = [owner for owner in model.modules() if isinstance(owner, torch.nn.Embedding)]
-    ends += filter(None, [model.get_output_embeddings()])
-    outer = {id(weight) for owner in ends for weight in owner.parameters()}
-    return {id(weight) for weight in module.parameters() if weight.dim() == 2} - outer
+def _by_rate(weights: list[torch.nn.Parameter], rates: dict[int, float], decay: float) -> list[dict[str, Any]]:
+    """Gives a group for each rate. The common one comes first, as the run's history shows the first group's."""
+    groups: dict[float, list[torch.nn.Parameter]] = {0.0: []}
+    for weight in weights:
+        groups.setdefault(rates.get(id(weight), 0.0), []).append(weight)
+    return [
+        {"params": own, "weight_decay": decay} | ({"lr": rate} if rate else {}) for rate, own in groups.items() if own
+    ]
 
 
 def best_device() -> torch.device:

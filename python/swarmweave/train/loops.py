@@ -13,6 +13,8 @@ from ..errors import Error, WrongRecipe
 from ..messages import Receipt
 from ..peer import Peer, in_background
 from ..torch import Optimizer, Part, Sampler, Stage, export_with, recipe
+from ..torch.examination import Examination
+from ..torch.passes import Sample
 from .job import Job, best_device
 from .mixture import Mixture
 from .shards import Data
@@ -65,10 +67,23 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
     optimizer.part.weight_left = job.tokens_left
     _check_step_size(job, _differences(peer, optimizer.part, 0), peer.edition or 0)
     batches = _dealt(job, peer, lambda: optimizer.steps)
+
+    def stand_aside() -> None:
+        if optimizer.steps < settings.steps:
+            optimizer.step(weight=0)
+
+    def run(inputs: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+        return {"loss": job.whole_loss(part.module, inputs["tokens"])[0]}
+
+    examination = Examination(peer, stand_aside=stand_aside)
     while optimizer.steps < settings.steps:
         tokens = next(batches).to(device)
         optimizer.zero_grad()
         with job.precision(device):
+            examination.attend(optimizer.next_step, Sample(part.module, run, {"tokens": tokens}))
+            if optimizer.steps >= settings.steps:
+                break
+            optimizer.zero_grad()  # it may have followed steps meanwhile
             loss, weight = job.whole_loss(part.module, tokens)
         loss.backward()
         _report(optimizer.step(weight=weight, loss=loss))
@@ -124,6 +139,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         codec=job.codec,
         overlap=settings.overlap,
         prefetch=fetch,
+        repeatable=True,  # it runs only transformers' own language models, none of which has a generator
     )
     differing_in = _differences(peer, stage.part, built[-1])
     _check_step_size(job, differing_in, peer.edition or 0)

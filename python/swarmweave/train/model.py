@@ -12,23 +12,12 @@ from transformers import GenerationConfig
 
 from ..errors import Error
 from ..torch.recipe import NOT_CONFIG
-
-
-def fetch(kind: Any, name: str, **options: Any) -> Any:
-    """Loads something of a model's, from a folder or the hub. It never runs code that comes with the model."""
-    try:
-        return kind.from_pretrained(name, trust_remote_code=False, **options)
-    except Exception as error:  # each format, quantiser and proxy has its own
-        raise Error(f"cannot load {name}, as a folder or from Hugging Face: {first_line(error)}") from error
-
-
-def first_line(error: Exception) -> str:
-    return str(error).strip().partition("\n")[0] or repr(error)
+from .hub import first_line
 
 
 def hubs_config(name: str, revision: str) -> Path:
-    """Gives the file in the hub's cache, whose folder is named after the commit."""
-    return Path(hf_hub_download(name, "config.json", revision=revision))
+    """Gives the file that has just been loaded, in a folder named after its commit. The hub may have moved on."""
+    return Path(hf_hub_download(name, "config.json", revision=revision, local_files_only=True))
 
 
 def fingerprint(written: dict[str, Any]) -> str:

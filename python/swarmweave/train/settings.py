@@ -108,6 +108,10 @@ class Settings:
     # Off by default, as a step then learns less than Muon's. Set it if averaging is most of a step: at 8, a loss took
     # 1.4 times the steps, each with an eighth of the bytes (journal/702-short-vectors.md).
     shorter: Annotated[int, _whole(1)] = 1
+    # Off by default, as a pretrained model needs neither. Set them from scratch: AdamW's loss fell from 4.47 to 4.05
+    # with them, and that of short vectors from 4.49 to 4.18 (journal/700-racing-to-a-loss.md).
+    embedding_rate: Annotated[float, RATE] = 0.0
+    head_rate: Annotated[float, RATE] = 0.0
     final_share: Annotated[float, SHARE] = 0.1
     weight_decay: Annotated[float, NUMBER] = 0.1
     betas: Annotated[tuple[float, float], BETAS] = (0.9, 0.95)
@@ -278,8 +282,8 @@ def _parse(given: dict[str, Any]) -> Settings:
         raise Error('schedule = "wsd" goes with decay_steps or decay_tokens: give both, or neither')
     if settings.stages == 1 and settings.codec != "none":
         raise Error("codec is for what passes between stages: set stages, or leave it out")
-    if settings.shorter > 1 and (settings.stages > 1 or settings.optimizer != "adamw"):
-        raise Error("shorter needs stages = 1, and has an optimizer of its own: leave both out")
+    if settings.shorter > 1 and settings.optimizer != "adamw":
+        raise Error("shorter has an optimizer of its own: leave one of the two out")
     return settings
 
 

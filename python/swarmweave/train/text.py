@@ -14,7 +14,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -81,12 +81,14 @@ def _batches(files: Sequence[Path], reader: Reader, encoder: Encoder, start: Pla
     yield Batch(pieces, end)
 
 
-_encoder: Encoder  # a worker's
+# A worker's. A tokenizer spends half its time in malloc, and a new thread has a heap that no import has left in pieces.
+_encoder: Encoder
+_thread: ThreadPoolExecutor
 
 
 def _begin_work(encoder: Encoder) -> None:
-    global _encoder
-    _encoder = encoder
+    global _encoder, _thread
+    _encoder, _thread = encoder, ThreadPoolExecutor(1)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_end_with_parent, daemon=True).start()
 
@@ -99,7 +101,7 @@ def _end_with_parent() -> None:
 
 
 def _work(pieces: list[Piece]) -> Encoded:
-    return _encoder.encode(pieces)
+    return _thread.submit(_encoder.encode, pieces).result()
 
 
 @contextlib.contextmanager

@@ -13,8 +13,8 @@ from safetensors.torch import save_file
 
 from ..errors import Error
 from ..torch import Part, causal_lm
+from .hub import fetch, first_line
 from .job import Job
-from .model import fetch, first_line
 
 TOKENS = 16
 # Logits that differ by less than this share of their norm differ by rounding.

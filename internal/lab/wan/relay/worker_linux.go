@@ -18,6 +18,9 @@ const (
 	// Workers look for work once a tick, and nothing ever wakes one: a wake-up costs more than a packet does.
 	tick      = 500 * time.Microsecond
 	lateAfter = 5 * time.Millisecond
+	// A virtual machine's host may leave a sleeping core asleep for tens of milliseconds, and its thread with it.
+	// So any other thread takes the turn of a worker that has had none for this long.
+	standInAfter = 3 * tick
 	// readsPerTurn keeps one flooding host from starving the others.
 	readsPerTurn = 256
 )
@@ -33,8 +36,10 @@ type worker struct {
 
 	packets, late atomic.Uint64
 
-	// The rest belongs to run.
-	ports   []port // by host
+	turnedAt atomic.Int64 // a time.Duration: when its last turn began
+
+	turning sync.Mutex // guards the rest
+	ports   []port     // by host
 	ready   []unix.EpollEvent
 	agenda  shape.Agenda[*parcel]
 	taken   []*parcel
@@ -89,20 +94,40 @@ func (w *worker) accept(p *parcel) {
 }
 
 func (w *worker) run() {
-	for previous := clock(); ; {
-		now := clock()
-		for range len(w.requests) {
-			(<-w.requests)()
+	for {
+		began := clock()
+		w.makeRounds(began)
+		sleep(began + tick - clock())
+	}
+}
+
+// makeRounds takes the worker's own turn, and those that are overdue.
+func (w *worker) makeRounds(now time.Duration) {
+	w.turn()
+	for _, other := range w.relay.workers {
+		if now-time.Duration(other.turnedAt.Load()) > standInAfter {
+			other.turn()
 		}
-		for _, event := range w.ready[:pollNow(w.epoll, w.ready)] {
-			w.read(int(event.Fd), previous, now)
-		}
-		w.takeInbox(previous)
-		for p, due := w.agenda.Next(now); due; p, due = w.agenda.Next(now) {
-			w.advance(p)
-		}
-		previous = now
-		sleep(now + tick - clock())
+	}
+}
+
+// turn does all that is due, unless another thread is at it.
+func (w *worker) turn() {
+	if !w.turning.TryLock() {
+		return
+	}
+	defer w.turning.Unlock()
+	now := clock()
+	previous := time.Duration(w.turnedAt.Swap(int64(now)))
+	for range len(w.requests) {
+		(<-w.requests)()
+	}
+	for _, event := range w.ready[:pollNow(w.epoll, w.ready)] {
+		w.read(int(event.Fd), previous, now)
+	}
+	w.takeInbox(previous)
+	for p, due := w.agenda.Next(now); due; p, due = w.agenda.Next(now) {
+		w.advance(p)
 	}
 }
 

@@ -48,7 +48,7 @@ function contributionsView(contributions) {
   const mostRows = 1000;
   if (contributions.length === 0) return card("Contributions", "", nothing("No step has been counted yet."));
   const who = given => given.machines ? [h("bdi", given.name), `, with ${counted(given.machines, "machine")}`] : peerLink(given);
-  const row = (given, i) => h("tr", h("td.number", i + 1), h("td", who(given)),
+  const row = given => h("tr", h("td.number", given.rank), h("td", who(given)),
     [given.steps.toLocaleString("en"), figure(given.samples), shareText(given.share), figure(given.aggregated)].map(cell => h("td.number", cell)));
   return card(`What ${counted(contributions.length, "volunteer")} gave`, "Since the run began. It may be a few steps behind.",
     table([h("th.number", "#"), h("th", "Name"), ["Steps", capitalized(contributions[0].unit), "Of all", "Vectors aggregated"].map(text => h("th.number", text))],

@@ -1,0 +1,69 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// show has a seat's trainer ask for a step on the state after some step, and hand in with the same sketch.
+func (s *script) show(seat int, after uint64, state float32) {
+	p := s.peers[seat]
+	p.sketch, p.hand.Sketch, p.hand.Base, p.hand.IsAbsent = sketchOf(state), sketchOf(state), &after, false
+}
+
+// newSketchedScript has three replicas that have agreed in step 1, and have yet to ask for the next.
+func newSketchedScript(t *testing.T) *script {
+	s := newSwiftScript(t, 3)
+	for seat := range s.peers {
+		s.show(seat, 0, 1)
+	}
+	s.finishStep()
+	for _, p := range s.peers {
+		p.hand.IsAbsent = true
+	}
+	s.outcome = nil
+	return s
+}
+
+func TestAWrongUpdateCostsNoStepAndItsReplicaIsNamed(t *testing.T) {
+	for _, hasCells := range []bool{true, false} {
+		s := newSketchedScript(t)
+		s.show(0, 1, 9)
+		s.peers[0].hand.IsIdle, s.peers[0].idle = !hasCells, !hasCells
+		s.play(time.Second, waiting)
+		s.show(1, 1, 2)
+		s.play(time.Second, waiting)
+		s.show(2, 1, 2)
+		s.finishStep()
+		if s.checkWhole(); s.outcome.DropOf(1).GetReason() != pb.Drop_REASON_DIVERGED {
+			t.Errorf("the receipt is %v", s.outcome)
+		}
+	}
+}
+
+func TestAReplicaWaitsForASecondOnlyUntilThoseAreLate(t *testing.T) {
+	s := newSketchedScript(t)
+	s.show(0, 1, 2)
+	began := s.now
+	s.finishStep()
+	if s.checkWhole(); s.now.Sub(began) > scriptedDeadline/2+2*time.Second {
+		t.Errorf("the step took %v", s.now.Sub(began))
+	}
+}
+
+func TestTwoThatDifferAreNotTiedWhileAThirdIsApplyingTheLastResult(t *testing.T) {
+	s := newSketchedScript(t)
+	s.peers[2].standing = &pb.Standing{Trainer: &pb.Position{Step: 1}}
+	s.show(0, 1, 9)
+	s.peers[0].hand.IsIdle, s.peers[0].idle = true, true
+	s.show(1, 1, 2)
+	s.play(scriptedDeadline/2+5*time.Second, s.holding)
+	s.show(2, 1, 2)
+	if s.outcome != nil {
+		t.Fatalf("the verdict is %v", s.outcome)
+	}
+	s.finishStep()
+	s.checkWhole()
+}

@@ -1,0 +1,77 @@
+package jury
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A precedent is the answer with which trainers last worked. It is the oldest vote, and no silence ends it.
+type precedent struct {
+	vote
+	// Until then no other answer prevails, as those who agree with it may have yet to reach this leader.
+	bindsUntil time.Time
+}
+
+// New returns the jury of a new leader.
+func New(now time.Time, stored []*pb.Precedent) *Jury {
+	j := &Jury{precedents: map[bench]*precedent{}}
+	for _, p := range stored {
+		v := voteOf(Peer{ID: p.Peer, Person: p.Person, Name: p.Name}, p.Probe)
+		j.precedents[v.bench] = &precedent{*v, now.Add(Lasts)}
+	}
+	return j
+}
+
+func (p *precedent) binds(now time.Time) bool { return now.Before(p.bindsUntil) }
+
+func (p *precedent) isRecantedBy(v *vote) bool {
+	return v.ID == p.ID && v.topic == p.topic && !areAlike(v, &p.vote)
+}
+
+// passOn gives a newer edition a precedent with no answer, as the code may have changed. So only its peer may be the first to work alone.
+func (j *Jury) passOn(about topic) {
+	was := j.precedents[about.bench]
+	if was != nil && was.edition < about.edition {
+		j.precedents[about.bench] = &precedent{vote: vote{Peer: was.Peer, topic: about}}
+	}
+}
+
+// StopAwaiting lets an edition begin without the last precedent's peer, and reports whether that was awaited. It is for
+// a stage that has only one peer left, since no second answer can come.
+func (j *Jury) StopAwaiting(p *pb.Probe) bool {
+	about := voteOf(Peer{}, p).topic
+	if was := j.precedentOf(about); was == nil || was.answer != nil {
+		return false
+	}
+	delete(j.precedents, about.bench)
+	return true
+}
+
+func (j *Jury) precedentOf(about topic) *precedent {
+	if p := j.precedents[about.bench]; p != nil && p.topic == about {
+		return p
+	}
+	return nil
+}
+
+// setPrecedent takes a vote that prevails, and returns what is to be stored, or nil.
+func (j *Jury) setPrecedent(now time.Time, own *vote) *pb.Precedent {
+	if was := j.precedents[own.bench]; was != nil && (was.edition > own.edition || (was.edition == own.edition && j.stands(now, was))) {
+		return nil
+	}
+	j.precedents[own.bench] = &precedent{vote: *own}
+	topic := &pb.Probe_Topic{Edition: own.edition, Stage: own.stage, IsEnd: own.isEnd}
+	return &pb.Precedent{
+		Probe: &pb.Probe{Topic: topic, Question: own.question, Answer: own.answer, Step: own.step},
+		Peer:  own.ID, Person: own.Person, Name: own.Name,
+	}
+}
+
+// stands says whether a precedent's peer still answers so, and works.
+func (j *Jury) stands(now time.Time, p *precedent) bool {
+	return p.binds(now) || slices.ContainsFunc(j.votes, func(v *vote) bool {
+		return v.ID == p.ID && v.topic == p.topic && areAlike(v, &p.vote) && j.judge(now, v).Kind == pb.Finding_KIND_AGREED
+	})
+}

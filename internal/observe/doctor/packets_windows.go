@@ -1,0 +1,8 @@
+package doctor
+
+import (
+	"errors"
+	"syscall"
+)
+
+func limitSegments(syscall.RawConn, int) error { return errors.ErrUnsupported }

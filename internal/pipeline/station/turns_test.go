@@ -1,0 +1,46 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step"
+)
+
+func TestGradientsPassTheActivationsThatWait(t *testing.T) {
+	const intake = 100_000
+	w := newSwarm(t, step.Shape{Stages: 3, Microbatches: 40}, 1)
+	w.nodes[2].Measure(pacing.Access{Up: 1e6, Down: intake, Intake: intake})
+	middle, hadBoth := w.nodes[1], false
+	middle.answer = func(task *Task, _ *Answer) {
+		if task.Pass == Backward && len(middle.outbox) > 1 {
+			hadBoth = true
+		}
+	}
+	for w.decided == 0 && w.now.Before(time.Unix(1e9+600, 0)) {
+		w.tick()
+		for i, p := range middle.outbox {
+			if p.IsGradient && i > 0 && !middle.outbox[i-1].IsGradient {
+				t.Fatalf("the gradient of microbatch %d waits behind the activation of %d", p.Cell, middle.outbox[i-1].Cell)
+			}
+		}
+	}
+	if !hadBoth {
+		t.Error("no gradient was made while activations waited")
+	}
+}
+
+func TestANeighbourBehindACappedPathLosesNoTimeToTheOthers(t *testing.T) {
+	const uplink, microbatches = 420_000, 100
+	w := newSwarm(t, step.Shape{Stages: 3, Microbatches: microbatches}, 1)
+	w.uplink, w.rate = uplink, uplink/2/parcelBytes
+	for _, n := range w.nodes {
+		n.Measure(pacing.Access{Up: uplink, Down: 1e7, Intake: 1e7})
+	}
+	w.nodes[1].access.Paths = []*pb.Estimate_Path{{To: w.nodes[2].self.Peer, Limit: uplink / 2}}
+	if took, least := w.finish().Seconds(), microbatches/w.rate; took > 1.2*least {
+		t.Errorf("the step takes %.1f s, and both the uplink and the path need %.1f", took, least)
+	}
+}

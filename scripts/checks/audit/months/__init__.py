@@ -1,0 +1,1 @@
+"""Months of a run in quick steps, with nobody at the controls."""
