@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 import trails
+from evidence import pytest_runtest_makereport, watch_swarms  # noqa: F401
 
 import swarmweave
 

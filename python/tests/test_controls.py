@@ -3,6 +3,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import patience
 import pytest
 import safetensors.torch
 import torch
@@ -64,16 +65,14 @@ def test_a_pause_outlasts_the_timeout_and_a_stop_ends_the_script(swarm_of, tmp_p
     assert swarm.control("pause") == "The run pauses before step 3."
     with ThreadPoolExecutor(1) as pool:
         training = pool.submit(train, optimizer, 10**6)
-        while not ada.status().paused:
-            time.sleep(0.05)
-        patience, ada.client.timeout_s = ada.client.timeout_s, 4
+        patience.until(lambda: ada.status().paused)
+        timeout_s, ada.client.timeout_s = ada.client.timeout_s, 4
         time.sleep(9)
-        ada.client.timeout_s = patience
+        ada.client.timeout_s = timeout_s
         assert (training.done(), optimizer.steps) == (False, 2)
 
         swarm.control("resume")
-        while ada.status().step < 6:
-            time.sleep(0.05)
+        patience.until(lambda: ada.status().step >= 6)
         last = int(swarm.control("stop").removeprefix("The run ends before step ").rstrip(".")) - 1
         with pytest.raises(swarmweave.Stopped):
             training.result()
@@ -103,8 +102,7 @@ def test_a_receipt_has_the_mean_loss_of_those_who_gave_one(swarm_of, together):
 def test_a_pause_does_not_count_toward_the_wait_for_other_peers(swarm_of):
     swarm, ada = swarm_of(3, "ada")
     swarm.control("pause")
-    while not ada.status().paused:
-        time.sleep(0.05)
+    patience.until(lambda: ada.status().paused)
     impatient = swarmweave.Peer.attach(ada.dir, timeout_s=2)
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(impatient.wait_for, peers=2)

@@ -4,8 +4,8 @@ import copy
 import functools
 import io
 import threading
-import time
 
+import patience
 import pytest
 import test_overlap
 import torch
@@ -176,8 +176,10 @@ def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_o
 
 
 def await_edition(peers, number):
-    while any(peer.client.call("status")["status"].get("edition", {}).get("number") != number for peer in peers):
-        time.sleep(0.1)
+    patience.until(
+        lambda: all(peer.client.call("status")["status"].get("edition", {}).get("number") == number for peer in peers),
+        0.1,
+    )
 
 
 def test_a_trainer_that_outlives_its_peer_is_not_taken_for_one_of_the_first_edition(swarm_of, together):
@@ -225,12 +227,10 @@ def test_a_recipe_that_a_restore_has_lost_trains_nothing(swarm_of, request):
 
     restore(swarm, backup, request)
     swarm.control("set", recipe_from="ada")
-    while "an edition begins" not in swarm.coordinators[0].log.read_text():
-        time.sleep(0.1)
+    patience.until(lambda: "an edition begins" in swarm.coordinators[0].log.read_text(), 0.1)
     with pytest.raises(swarmweave.WrongRecipe):
         train(lost, 4)
-    while ada.check_recipe().edition != 2:
-        time.sleep(0.1)
+    patience.until(lambda: ada.check_recipe().edition == 2, 0.1)
     train(optimizer := wrap(ada, PLAIN), 4)
     assert optimizer.part.digest() == one_process([FIRST] * 2 + [PLAIN] * 2)
 

@@ -7,6 +7,7 @@ import threading
 import time
 from pathlib import Path
 
+import patience
 import pytest
 import torch
 from torch import nn
@@ -73,8 +74,7 @@ class Faults:
             module.load_state_dict({name: tensor + 1 for name, tensor in module.state_dict().items()})
         elif fault == "sleep":
             until = self.peer.status().step + 4
-            while self.peer.status().step < until:
-                time.sleep(0.05)
+            patience.until(lambda: self.peer.status().step >= until)
         elif fault == "reboot":
             self.peer.daemon.kill()
             self.peer = self.swarm.add_peer(self.peer.dir.name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120)
@@ -194,15 +194,13 @@ def test_in_a_pipeline_nor_does_a_move(swarm_of, together):
         return end
 
     def direct():
-        while any(len(stages_of[peer]) < 2 for peer in peers):
-            time.sleep(0.05)
+        patience.until(lambda: all(len(stages_of[peer]) >= 2 for peer in peers))
         faults.peer = max(peers, key=lambda peer: peer.status().stage_peers)
         faults.over.wait()
         for peer in peers:
             del stages_of[peer][:-1]
         leavers.append(min(peers, key=lambda peer: peer.status().stage_peers))
-        while not any(len(set(stages_of[peer])) > 1 for peer in peers):
-            time.sleep(0.05)
+        patience.until(lambda: any(len(set(stages_of[peer])) > 1 for peer in peers))
         last_step[0] = max(peer.status().step for peer in peers if peer not in leavers) + 5
 
     threading.Thread(target=direct, daemon=True).start()

@@ -5,6 +5,7 @@ import copy
 import time
 
 import accelerate
+import patience
 import pytest
 import torch
 import transformers
@@ -374,8 +375,7 @@ def test_what_was_computed_on_the_guess_of_a_refused_gradient_is_left_out(swarm_
             raise swarmweave.Dropped("its norm is absurd")
         return call(op, *args, **request)
 
-    while optimizer.steps + 1 < optimizer.next_step and ada.status().step < optimizer.next_step:
-        time.sleep(0.01)
+    patience.until(lambda: max(optimizer.steps + 1, ada.status().step) >= optimizer.next_step, 0.01)
     ada.client.call = refusing
     model.weight.grad = torch.full((1, 1), -1e4)
     optimizer.step()

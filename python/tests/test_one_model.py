@@ -8,6 +8,7 @@ import threading
 import time
 from pathlib import Path
 
+import patience
 import pytest
 import safetensors.torch
 import torch
@@ -131,9 +132,8 @@ class Volunteers:
     def until(self, wanted):
         """Waits for a receipt, from the next on."""
         begun = max((receipt.step for receipt in self.swarm.receipts()), default=0)
-        while not any(wanted(receipt) for receipt in self.swarm.receipts() if receipt.step > begun):
-            assert not self.failures
-            time.sleep(0.1)
+        patience.until(lambda: self.failures or any(wanted(r) for r in self.swarm.receipts() if r.step > begun), 0.1)
+        assert not self.failures
 
     def stop(self):
         self.swarm.control("stop")

@@ -10,11 +10,11 @@ import shutil
 import subprocess
 import sys
 import threading
-import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import patience
 import pytest
 import safetensors.torch
 
@@ -267,9 +267,10 @@ def test_broken_code_is_taken_back_and_a_late_archive_replays_each_step_with_its
         run.control("stop")
         log_until("the organiser has ended the run")
     committed = [receipt for receipt in run.receipts() if not receipt.aborted]
-    while not re.search(rf"(?m)^{committed[-1].step} +0 +archive", listing := run.control("checkpoints")):
-        time.sleep(0.5)
-    assert "rests on the volunteers" not in listing
+    listing = patience.until(
+        lambda: re.search(rf"(?m)^{committed[-1].step} +0 +archive", run.control("checkpoints")), 0.5
+    )
+    assert "rests on the volunteers" not in listing.string
     model = run.export(tmp_path / "model", committed[-1].step) / "model.safetensors"
     assert {receipt.edition for receipt in committed} == {1, 3}
     assert safetensors.torch.load_file(model)["weight"][0, 0] == sum(receipt.edition for receipt in committed)
@@ -310,8 +311,7 @@ while not (is_eve or os.path.exists({str(go)!r})):
         pool = ThreadPoolExecutor()
         honest = [pool.submit(log_until, "stepped at 2") for log_until in (adas, bos)]
         waits = pool.submit(eves_log, "this trainer waits")
-        while not any(len(receipt.members) == 3 for receipt in run.receipts()):
-            time.sleep(0.1)
+        patience.until(lambda: any(len(receipt.members) == 3 for receipt in run.receipts()), 0.1)
         publish(run, code, rate + TRAINS.format(lr="2 + 998 * is_eve"))
         waits.result()
         go.touch()
@@ -326,8 +326,7 @@ def test_a_tie_waits_for_the_organiser_and_a_volunteer_with_other_data_is_then_r
     with volunteering(run, name="ada") as adas, volunteering(run, "--name=bo") as bos:
         pool = ThreadPoolExecutor()
         waits = [pool.submit(log_until, "set --recipe-from") for log_until in (adas, bos)]
-        while not any(len(receipt.members) == 2 for receipt in run.receipts()):
-            time.sleep(0.1)
+        patience.until(lambda: any(len(receipt.members) == 2 for receipt in run.receipts()), 0.1)
         publish(run, code, "import os" + TRAINS.format(lr=2).replace("))\nwhile", data))
         assert all("stepped at 2" not in log.result() for log in waits)
         run.control("set", recipe_from="bo")

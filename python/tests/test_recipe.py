@@ -10,6 +10,7 @@ import sys
 import time
 import types
 
+import patience
 import pytest
 import safetensors.torch
 import torch
@@ -248,8 +249,7 @@ def test_nothing_is_computed_on_first_weights_that_one_death_would_lose(swarm_of
         time.sleep(2)
         assert not ada.status().handed_in
         second = wrap(ben, new_model(2))
-        while not ada.status().handed_in:
-            time.sleep(0.05)
+        patience.until(lambda: ada.status().handed_in)
         ada.daemon.kill()
         return second
 

@@ -3,8 +3,8 @@
 import copy
 import shutil
 import threading
-import time
 
+import patience
 import pytest
 import test_overlap
 from test_controls import train
@@ -36,8 +36,9 @@ def put_image_back(folder):
 
 
 def recover(swarm, **flags):
-    while "`swarmweave recover` takes back what the peers" not in swarm.coordinators[0].log.read_text():
-        time.sleep(0.1)
+    patience.until(
+        lambda: "`swarmweave recover` takes back what the peers" in swarm.coordinators[0].log.read_text(), 0.1
+    )
     swarm._find(lambda status: status.get("out_of_date"), "an old ledger")
     daemon.run("recover", dir=swarm.dir / "coordinator-0", **flags)
 

@@ -7,9 +7,9 @@ import itertools
 import subprocess
 import sys
 import threading
-import time
 
 import numpy as np
+import patience
 import pytest
 import safetensors.torch
 import torch
@@ -221,8 +221,7 @@ def test_a_save_that_is_cut_short_leaves_nothing(swarm_of):
 
     with pytest.raises(KeyboardInterrupt):
         ada.client.call("save", bytes=1 << 23, body=half(), **request)
-    while set((ada.dir / "state").iterdir()) - before:
-        time.sleep(0.01)
+    patience.until(lambda: not (set((ada.dir / "state").iterdir()) - before), 0.01)
     with pytest.raises(Error, match="1 byte to 1 TB"):
         ada.client.call("save", bytes=1 << 50, body=itertools.repeat(bytes(1 << 16)), **request)
 

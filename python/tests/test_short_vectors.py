@@ -4,8 +4,8 @@ import copy
 import dataclasses
 import io
 import re
-import time
 
+import patience
 import pytest
 import torch
 from safetensors.torch import load_file
@@ -255,6 +255,5 @@ def test_a_machine_needs_the_memory_for_whole_gradients_and_residuals(swarm_of):
     part = Part(layer, ShortVectors(layer.parameters()))
     Stage(ada, lambda _: part, lambda *_: (torch.ones(1, 1000), torch.zeros(1, 1000)), nn.functional.mse_loss).step()
     small = swarm.add_peer("ben", stage_memory_mb=1)
-    while not (why := small.client.call("status")["status"].get("unfit")):
-        time.sleep(0.1)
+    why = patience.until(lambda: small.client.call("status")["status"].get("unfit"), 0.1)
     assert 4 + 4 + 2 * 3.5 <= int(re.search(r"needs (\d+) MB", why)[1]) <= 17

@@ -4,6 +4,7 @@ import copy
 import threading
 import time
 
+import patience
 import pytest
 import torch
 from torch import nn
@@ -47,11 +48,9 @@ def test_a_peer_that_is_moved_takes_over_its_new_stages_state(swarm_of, together
             peer.close()
 
     def leave_a_stage_with_one_peer():
-        while any(len(stages_of[peer]) < 3 for peer in peers):
-            time.sleep(0.05)
+        patience.until(lambda: all(len(stages_of[peer]) >= 3 for peer in peers))
         leaver.append(min(peers, key=lambda peer: peer.status().stage_peers))
-        while not any(len(set(stages_of[peer])) > 1 for peer in peers):
-            time.sleep(0.05)
+        patience.until(lambda: any(len(set(stages_of[peer])) > 1 for peer in peers))
         last_step[0] = max(step for _, step in list(digests)) + 5
 
     threading.Thread(target=leave_a_stage_with_one_peer, daemon=True).start()
