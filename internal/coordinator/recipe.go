@@ -45,7 +45,7 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 			refusal, err = c.checkModel(ctx, stage, recipe.Of(kept, stage.Stage), theirs.Edition)
 		}
 	}
-	reply := describeRun(c.ledger.Settings(), kept)
+	reply := c.describeRun(kept)
 	if refusal == nil && err == nil {
 		refusal, err = c.checkEdition(ctx, who, kept, theirs, reply)
 	}
@@ -80,7 +80,9 @@ func (c *Coordinator) checkModel(ctx context.Context, theirs, first *pb.Recipe_S
 	return recipe.KeepsModel(theirs, first), nil
 }
 
-func describeRun(run *pb.Settings, kept *pb.Recipe) *pb.RecipeReply {
+// describeRun derives all from one recipe. The ledger's settings may already follow from a later one.
+func (c *Coordinator) describeRun(kept *pb.Recipe) *pb.RecipeReply {
+	run := recipe.Complete(c.ledger.Founding(), kept)
 	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues, Overlap: run.Pipeline.GetOverlap()}
 	for stage := range run.Stages {
 		reply.ExtraValues = append(reply.ExtraValues, recipe.Of(kept, stage).GetExtraValues())

@@ -1,12 +1,14 @@
-# Once, a stage of four founders had only three
+# A founder got a torn reply, and was not placed
 
-**Open.** FLAKY
+**Fixed.** FLAKY
 
-**Found by** a model repeating `test_a_peer_that_turns_to_other_data_counts_in_every_step` on an overloaded machine.
+**Found by** a model repeating `test_a_peer_that_turns_to_other_data_counts_in_every_step` on an overloaded machine. Another traced it, and got such a reply in 16 of 500 foundings.
 
-**How it shows.** Four peers join a run without a recipe, and their trainers give one at once. One then waits 120 s for four peers in its stage, and sees three, at step 1, with nothing handed in.
-Another run of about 35 failed after as long, but its output was not kept.
+**How it showed.** Four peers join a run without a recipe, and their trainers give one at once. One then waits 120 s for four peers in its stage, and sees three.
 
-**Cause.** Not found: the programs' logs were gone. That set-up alone passed 384 more times, most of them on starved cores. Nothing in it is particular to this test.
+**Cause.** `CheckRecipe` read the recipe, and then the settings. If another's recipe was stored between the two, the reply had the vector's length and no recipe. `Optimizer` then left its spare blocks out, and was refused for the length of its vector.
+Given such a reply, the test shows that very symptom. That the first failure had this cause is inferred, as its logs were gone.
 
-**Test.** None, as it does not repeat.
+**Fix.** The reply derives the settings from the recipe that it has read. It costs nothing.
+
+**Test.** `TestAFounderIsToldOfOneRecipeThoughAnotherArrivesMeanwhile`.
