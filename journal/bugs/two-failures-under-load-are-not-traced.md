@@ -1,16 +1,11 @@
-# Two failures on an overloaded machine are not traced
+# Two failures on an overloaded machine
 
-**Open.** MINOR
+**Fixed.** MINOR
 
-**Found by** the suite on `fe0c0b5d`, with 160 to 500 tasks ready to run on 32 cores. No result was wrong.
+**Found by** the suite on `fe0c0b5d`, with 160 to 500 tasks ready to run on 32 cores. No result was wrong. A model then traced both on starved cores.
 
-**How it shows.**
+**`TestARunGoesOnFromTheArchiveAfterItsLastBackupIsRestored`** dropped a founder after two minutes, for want of a hand-in. While an archive has connected but not reported, a first hand-in is told `unavailable`, which means "ask again". The test's trainer did not, and hid the error.
+It now asks again, as the Python client does, and prints every other error. Aimed at that moment, 6 of 58 runs had that wait. That the first failure had this cause is inferred.
 
-- In `TestARunGoesOnFromTheArchiveAfterItsLastBackupIsRestored`, step 1 first waited for a new archive. Then one of its two founders was dropped after the deadline of two minutes, for want of a hand-in. The step committed without it. That test also waits out a deadline after its restore, so it ran out of time.
-- In `TestMicrobatchesGoThroughAndWeighTheAverage`, a slow worker's cells were dealt again after it had begun them, and a trainer without `repeats` was answered `stale`. The step committed.
-
-**Cause.** Not known for the first, as the test does not print what that founder's trainer was told. Its first step alone, repeated 150 times under load, never stalled.
-
-**Fix.** None.
-
-**Test.** Those two, which have passed since.
+**`TestMicrobatchesGoThroughAndWeighTheAverage`** failed 29 times in 103, of which 12 were aborts. A slow worker gave up cells that it had begun, so the next stage had to repeat a pass, which trainers without `repeats` cannot.
+Beside such a trainer a worker now keeps what it has begun. `TestATrainerThatSlowsDownCostsScriptsThatCannotRepeatNothing` forces that.

@@ -167,14 +167,21 @@ func (s *swarm) train(steps int, all ...*learner) {
 	}
 }
 
-// awaitOutcome hands in again for a learner whose state has come into doubt since it caught up, as the others wait for it.
+// awaitOutcome hands in again as a trainer must: if it is told to ask again, or if its state has come into doubt since it
+// caught up. The others wait for it.
 func (s *swarm) awaitOutcome(l *learner, await func() (trainer.Reply, error)) (trainer.Reply, error) {
 	for {
 		reply, err := await()
-		if refusal, ok := errors.AsType[*trainer.Error](err); !ok || refusal.Code != trainer.CodeStale {
-			return reply, err
+		refusal, ok := errors.AsType[*trainer.Error](err)
+		if err != nil {
+			s.Logf("%s is told in step %d: %v", l.name, s.step+1, err)
 		}
-		if l.catchUp(s.ctx, trainer.Client.CatchUp) != nil || l.State.Step != s.step {
+		switch {
+		case ok && refusal.Code == trainer.CodeUnavailable:
+			time.Sleep(100 * time.Millisecond)
+		case !ok || refusal.Code != trainer.CodeStale:
+			return reply, err
+		case l.catchUp(s.ctx, trainer.Client.CatchUp) != nil || l.State.Step != s.step:
 			return reply, err
 		}
 		await = s.handIn(l.volunteer)
