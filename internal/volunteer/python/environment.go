@@ -96,11 +96,12 @@ func (i Installer) SetUp(ctx context.Context, dir, codeDir string, of bundle.Man
 
 func (i Installer) install(ctx context.Context, into Environment, requirements, codeDir string) error {
 	policy, env := sandbox.Policy{Read: into.Folders, Write: []string{filepath.Dir(requirements), codeDir}}, i.Env
-	if config, err := os.UserConfigDir(); err == nil && i.Sandbox != nil { // it may name the owner's mirror
-		settings := cmp.Or(os.Getenv("UV_CONFIG_FILE"), filepath.Join(config, "uv", "uv.toml"))
-		if exists(settings) {
-			policy.Read, env = append(slices.Clip(policy.Read), settings), append(slices.Clip(env), "UV_CONFIG_FILE="+settings)
+	if i.Sandbox != nil { // left to itself, uv seeks settings in each folder above, and fails at a file that it may not open
+		variable := "UV_NO_CONFIG=1"
+		if settings := ownersSettings(); settings != "" {
+			policy.Read, variable = append(slices.Clip(policy.Read), settings), "UV_CONFIG_FILE="+settings
 		}
+		env = append(slices.Clip(env), variable)
 	}
 	cell, err := i.Sandbox.Open(policy)
 	if err != nil {
@@ -108,6 +109,17 @@ func (i Installer) install(ctx context.Context, into Environment, requirements, 
 	}
 	defer cell.Close()
 	return uv{codeDir, env, i.Progress, cell}.run(ctx, "pip", "sync", "--require-hashes", "--compile-bytecode", "--python="+into.Interpreter, requirements)
+}
+
+// ownersSettings is the file of uv's that may name the owner's mirror, or is empty.
+func ownersSettings() string {
+	config, _ := os.UserConfigDir() // without it, the other two remain
+	for _, path := range []string{os.Getenv("UV_CONFIG_FILE"), filepath.Join(config, "uv", "uv.toml"), "/etc/uv/uv.toml"} {
+		if filepath.IsAbs(path) && exists(path) {
+			return path
+		}
+	}
+	return ""
 }
 
 // environmentIn notes an environment's Python the first time, when no confined code has had it yet.
