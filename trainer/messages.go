@@ -230,7 +230,7 @@ type Status struct {
 	Ready  bool   `json:"ready"`
 	Plan   uint64 `json:"plan"`
 	Stage  int    `json:"stage"`
-	// StagePeers counts the peers that the plan puts in this stage, but for those that only aggregate.
+	// StagePeers counts the peers that the plan puts in this stage, but for those that are gone or only aggregate.
 	StagePeers int `json:"stage_peers"`
 	// Step is the next step that the stage will decide.
 	Step      uint64  `json:"step"`

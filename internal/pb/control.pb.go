@@ -864,8 +864,8 @@ type Schedule struct {
 	MovedChunks []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
 	// Only in a large stage.
 	Excerpt *Schedule_Excerpt `protobuf:"bytes,43,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
-	// How many of the plan's seats are of peers that are there only to aggregate.
-	Aggregators uint32 `protobuf:"varint,230,opt,name=aggregators,proto3" json:"aggregators,omitempty"`
+	// How many of the plan's seats are of peers that are gone, or there only to aggregate.
+	NotTraining uint32 `protobuf:"varint,230,opt,name=not_training,json=notTraining,proto3" json:"not_training,omitempty"`
 	// The run has other stages.
 	HasSiblings   bool `protobuf:"varint,580,opt,name=has_siblings,json=hasSiblings,proto3" json:"has_siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1070,9 +1070,9 @@ func (x *Schedule) GetExcerpt() *Schedule_Excerpt {
 	return nil
 }
 
-func (x *Schedule) GetAggregators() uint32 {
+func (x *Schedule) GetNotTraining() uint32 {
 	if x != nil {
-		return x.Aggregators
+		return x.NotTraining
 	}
 	return 0
 }
@@ -3600,7 +3600,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xed\t\n" +
+	"patienceMs\"\xee\t\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3629,8 +3629,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"needs_loss\x18\xd3\x01 \x01(\bR\tneedsLoss\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
-	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x12!\n" +
-	"\vaggregators\x18\xe6\x01 \x01(\rR\vaggregators\x12\"\n" +
+	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x12\"\n" +
+	"\fnot_training\x18\xe6\x01 \x01(\rR\vnotTraining\x12\"\n" +
 	"\fhas_siblings\x18\xc4\x04 \x01(\bR\vhasSiblings\x1ap\n" +
 	"\aExcerpt\x12\x16\n" +
 	"\x06places\x18\x01 \x03(\rR\x06places\x12\x16\n" +

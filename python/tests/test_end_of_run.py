@@ -4,8 +4,10 @@ import contextlib
 import os
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import patience
 import pytest
 import safetensors.torch
 import torch
@@ -118,12 +120,15 @@ def test_one_that_cannot_replay_keeps_its_model_and_closes(swarm_of, monkeypatch
 @pytest.fixture
 def behind(together):
     """A run that has ended with step 3, an archive that was stopped after step 2, and a way to run two volunteers."""
+    caught_up = threading.Barrier(2)
 
     def volunteer(name, steps):
         with swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) as peer:
             peer.wait_for(peers=2)
             model = torch.nn.Linear(4, 4)
             optimizer = Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
+            patience.until(lambda: not peer.client.call("status")["status"].get("dropped"))
+            caught_up.wait(patience.PATIENCE_S)  # as no step waits for a peer that is catching up
             while optimizer.next_step <= steps:
                 model(torch.randn(3, 4)).square().mean().backward()
                 optimizer.step()

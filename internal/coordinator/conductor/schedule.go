@@ -34,8 +34,8 @@ func (s *stage) announce(now time.Time) {
 	for _, seat := range s.peers {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, seat.message())
-		if !seat.guest && seat.onlyAggregates() {
-			s.schedule.Aggregators++
+		if !seat.guest && (seat.onlyAggregates() || seat.isOutFor(pb.Drop_REASON_LEFT, pb.Drop_REASON_SILENT, pb.Drop_REASON_REVOKED)) {
+			s.schedule.NotTraining++
 		}
 	}
 	s.excerptSchedule()

@@ -35,7 +35,7 @@ func (c *Core) Status(now time.Time) *trainer.Status {
 		return status
 	}
 	status.Joined, status.Ready = true, c.pace.GetReady() && c.pace.Serial == s.Serial
-	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed()-int(s.Aggregators), s.Step, s.Values
+	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed()-int(s.NotTraining), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Alignment, status.LearningRateFactor, status.NeedsLoss = s.Layout.Alignment(), known(s.LearningRateFactor), s.NeedsLoss
 	status.Protocol = int(s.Protocol)
