@@ -68,7 +68,9 @@ type WhichReply struct {
 	// The organiser has ended the run.
 	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// From one key that signs code to the next: see package identity.
-	Handovers     [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Handovers [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// The ledger may be old, so none of that holds. The caller's peer should start without code, and testify.
+	IsInDoubt     bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *WhichReply) GetHandovers() [][]byte {
 		return x.Handovers
 	}
 	return nil
+}
+
+func (x *WhichReply) GetIsInDoubt() bool {
+	if x != nil {
+		return x.IsInDoubt
+	}
+	return false
 }
 
 // Only in the ledger.
@@ -286,13 +295,14 @@ var File_swarmweave_v1_code_proto protoreflect.FileDescriptor
 const file_swarmweave_v1_code_proto_rawDesc = "" +
 	"\n" +
 	"\x18swarmweave/v1/code.proto\x12\rswarmweave.v1\"\x0e\n" +
-	"\fWhichRequest\"v\n" +
+	"\fWhichRequest\"\x96\x01\n" +
 	"\n" +
 	"WhichReply\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\tR\acurrent\x12\x16\n" +
 	"\x06coming\x18\x02 \x01(\tR\x06coming\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1c\n" +
-	"\thandovers\x18\x04 \x03(\fR\thandovers\"(\n" +
+	"\thandovers\x18\x04 \x03(\fR\thandovers\x12\x1e\n" +
+	"\vis_in_doubt\x18\x05 \x01(\bR\tisInDoubt\"(\n" +
 	"\bCodeKeys\x12\x1c\n" +
 	"\thandovers\x18\x01 \x03(\fR\thandovers\"<\n" +
 	"\fPieceRequest\x12\x16\n" +

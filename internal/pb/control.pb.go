@@ -1620,6 +1620,8 @@ type Order struct {
 	LastSteps []*Receipt `protobuf:"bytes,540,rep,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	// In a heartbeat: a peer has proved that the ledger is old, and the run waits for its organiser.
 	LedgerIsOld bool `protobuf:"varint,132,opt,name=ledger_is_old,json=ledgerIsOld,proto3" json:"ledger_is_old,omitempty"`
+	// In an order of no epoch: the organiser waits until a witness has copied this coordinator's records.
+	CopyWanted bool `protobuf:"varint,1000,opt,name=copy_wanted,json=copyWanted,proto3" json:"copy_wanted,omitempty"`
 	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
 	ShortReceipt  []byte `protobuf:"bytes,8,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
 	ShortSchedule []byte `protobuf:"bytes,9,opt,name=short_schedule,json=shortSchedule,proto3" json:"short_schedule,omitempty"`
@@ -1851,6 +1853,13 @@ func (x *Order) GetLastSteps() []*Receipt {
 func (x *Order) GetLedgerIsOld() bool {
 	if x != nil {
 		return x.LedgerIsOld
+	}
+	return false
+}
+
+func (x *Order) GetCopyWanted() bool {
+	if x != nil {
+		return x.CopyWanted
 	}
 	return false
 }
@@ -3711,7 +3720,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xfc\t\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\x9e\n" +
+	"\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -3743,7 +3753,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x126\n" +
 	"\n" +
 	"last_steps\x18\x9c\x04 \x03(\v2\x16.swarmweave.v1.ReceiptR\tlastSteps\x12#\n" +
-	"\rledger_is_old\x18\x84\x01 \x01(\bR\vledgerIsOld\x12#\n" +
+	"\rledger_is_old\x18\x84\x01 \x01(\bR\vledgerIsOld\x12 \n" +
+	"\vcopy_wanted\x18\xe8\a \x01(\bR\n" +
+	"copyWanted\x12#\n" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +

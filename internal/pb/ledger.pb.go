@@ -2187,7 +2187,7 @@ func (x *Dealt) GetDatasets() []*Dataset {
 	return nil
 }
 
-// A Testimony is a coordinator's sealed word of what the ledger held in an epoch: a step, a deal, or else a term with its
+// A Testimony is a coordinator's sealed word of what the ledger held in an epoch: a step, a deal, a stamp, or else a term with its
 // newest plan and its count of revocations. A peer keeps it, and can prove with it that a ledger is old.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2201,9 +2201,12 @@ type Testimony struct {
 	// With a term: that of the ledger's Credence.
 	DoubtfulFrom uint64 `protobuf:"varint,7,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
 	// The end of a deal. Its epoch is only the first since the last pardon.
-	Dealt         uint64 `protobuf:"varint,8,opt,name=dealt,proto3" json:"dealt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dealt uint64 `protobuf:"varint,8,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	// That of an inventory, and the version of its controls. Its epoch is as a deal's.
+	Stamp           *Stamp `protobuf:"bytes,1000,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	ControlsVersion uint64 `protobuf:"varint,1001,opt,name=controls_version,json=controlsVersion,proto3" json:"controls_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Testimony) Reset() {
@@ -2292,6 +2295,20 @@ func (x *Testimony) GetDealt() uint64 {
 	return 0
 }
 
+func (x *Testimony) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Testimony) GetControlsVersion() uint64 {
+	if x != nil {
+		return x.ControlsVersion
+	}
+	return 0
+}
+
 // A Dossier is what a peer keeps on disk of the testimonies that it has been given.
 type Dossier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2299,9 +2316,11 @@ type Dossier struct {
 	// The newest of each stage.
 	Steps []*Testimony `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Those that the organiser has given up.
-	Lost          []*Testimony     `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
-	Deal          *Testimony       `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
-	Named         []*Dossier_Input `protobuf:"bytes,580,rep,name=named,proto3" json:"named,omitempty"`
+	Lost  []*Testimony     `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	Deal  *Testimony       `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	Named []*Dossier_Input `protobuf:"bytes,580,rep,name=named,proto3" json:"named,omitempty"`
+	// Only a coordinator's memo has it. A peer keeps it with its inventory.
+	Stamp         *Testimony `protobuf:"bytes,1000,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2367,6 +2386,13 @@ func (x *Dossier) GetDeal() *Testimony {
 func (x *Dossier) GetNamed() []*Dossier_Input {
 	if x != nil {
 		return x.Named
+	}
+	return nil
+}
+
+func (x *Dossier) GetStamp() *Testimony {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -2563,11 +2589,11 @@ type Credence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With a restore or a forced start, the organiser has given up whatever the ledger lacks of earlier epochs.
 	PardonedBelow uint64 `protobuf:"varint,1,opt,name=pardoned_below,json=pardonedBelow,proto3" json:"pardoned_below,omitempty"`
-	// A peer has shown this, and the ledger lacks it. Nothing is decided until a pardon.
+	// A peer has shown this, and the ledger lacks it.
 	Lacks *Testimony `protobuf:"bytes,2,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// A step of this epoch or a later one may have been decided twice. It is 0 if nothing was ever pardoned.
 	DoubtfulFrom uint64 `protobuf:"varint,3,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
-	// The newest plan at the last pardon. Later numbers are given out again, as are those of editions.
+	// The newest plan at the last pardon. Earlier releases gave later numbers out again.
 	PardonedPlan uint64 `protobuf:"varint,4,opt,name=pardoned_plan,json=pardonedPlan,proto3" json:"pardoned_plan,omitempty"`
 	// In this era, the ledger is known to have all that the coordinators at these addresses ever told a peer.
 	Era        uint64   `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
@@ -2576,10 +2602,18 @@ type Credence struct {
 	Archives []uint64 `protobuf:"fixed64,540,rep,packed,name=archives,proto3" json:"archives,omitempty"`
 	// The epoch with which witnesses last made the ledger whole.
 	RecoveredAt uint64 `protobuf:"varint,690,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
-	// While they have yet to: that of the records which an inventory lists.
+	// Only earlier releases wrote it, in place of the doubt's stamp.
 	RecoveringFrom *Stamp `protobuf:"bytes,691,opt,name=recovering_from,json=recoveringFrom,proto3" json:"recovering_from,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While there is any, the ledger only listens. A recovery or a pardon ends it.
+	Doubt *Doubt `protobuf:"bytes,1000,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// In order. Earlier releases listed none.
+	Pardons []*Pardon `protobuf:"bytes,1001,rep,name=pardons,proto3" json:"pardons,omitempty"`
+	// Since the last pardon: of each lineage, the newest copy that a recovery has had.
+	Taken []*Stamp `protobuf:"bytes,1002,rep,name=taken,proto3" json:"taken,omitempty"`
+	// The version of the controls with which the last recovery ended.
+	RecoveredControls uint64 `protobuf:"varint,1003,opt,name=recovered_controls,json=recoveredControls,proto3" json:"recovered_controls,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Credence) Reset() {
@@ -2675,6 +2709,195 @@ func (x *Credence) GetRecoveringFrom() *Stamp {
 	return nil
 }
 
+func (x *Credence) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+func (x *Credence) GetPardons() []*Pardon {
+	if x != nil {
+		return x.Pardons
+	}
+	return nil
+}
+
+func (x *Credence) GetTaken() []*Stamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Credence) GetRecoveredControls() uint64 {
+	if x != nil {
+		return x.RecoveredControls
+	}
+	return 0
+}
+
+// A Doubt has what one try at a recovery leaves to the next.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger is from a backup, and so its invites have been seen to.
+	IsRestored bool `protobuf:"varint,1,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// That of the witnessed records. The writes of a ledger in doubt do not make them newer.
+	Stamp *Stamp `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Absent until the first try.
+	Start *Doubt_Start `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	// The furthest that any witness has testified to.
+	Heard []*Testimony `protobuf:"bytes,4,rep,name=heard,proto3" json:"heard,omitempty"`
+	// The keys of checkpoints that a newer copy no longer has.
+	Displaced     []string `protobuf:"bytes,5,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Doubt) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
+}
+
+func (x *Doubt) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Doubt) GetStart() *Doubt_Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Doubt) GetHeard() []*Testimony {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *Doubt) GetDisplaced() []string {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
+}
+
+// A Pardon says how far the ledger went when the organiser gave the rest up.
+type Pardon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Plan  uint64                 `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Dealt uint64                 `protobuf:"varint,3,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	// Of each stage that had any, without seals.
+	LastSteps []*Testimony `protobuf:"bytes,4,rep,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
+	// It is an earlier release's, which noted no steps.
+	IsUnmarked    bool `protobuf:"varint,5,opt,name=is_unmarked,json=isUnmarked,proto3" json:"is_unmarked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pardon) Reset() {
+	*x = Pardon{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pardon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pardon) ProtoMessage() {}
+
+func (x *Pardon) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pardon.ProtoReflect.Descriptor instead.
+func (*Pardon) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Pardon) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Pardon) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Pardon) GetDealt() uint64 {
+	if x != nil {
+		return x.Dealt
+	}
+	return 0
+}
+
+func (x *Pardon) GetLastSteps() []*Testimony {
+	if x != nil {
+		return x.LastSteps
+	}
+	return nil
+}
+
+func (x *Pardon) GetIsUnmarked() bool {
+	if x != nil {
+		return x.IsUnmarked
+	}
+	return false
+}
+
 type Plan_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []uint64               `protobuf:"fixed64,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
@@ -2684,7 +2907,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2919,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2951,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2963,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +3016,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +3028,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3154,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3166,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3216,7 @@ type Receipt_Voter struct {
 
 func (x *Receipt_Voter) Reset() {
 	*x = Receipt_Voter{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3228,7 @@ func (x *Receipt_Voter) String() string {
 func (*Receipt_Voter) ProtoMessage() {}
 
 func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3284,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3296,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3373,7 @@ type Dossier_Input struct {
 
 func (x *Dossier_Input) Reset() {
 	*x = Dossier_Input{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3385,7 @@ func (x *Dossier_Input) String() string {
 func (*Dossier_Input) ProtoMessage() {}
 
 func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,6 +3418,60 @@ func (x *Dossier_Input) GetHandIn() uint64 {
 func (x *Dossier_Input) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+// A Start is how far the ledger went by itself.
+type Doubt_Start struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By stage.
+	LastSteps     []uint64 `protobuf:"varint,1,rep,packed,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
+	Dealt         *Dealt   `protobuf:"bytes,2,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt_Start) Reset() {
+	*x = Doubt_Start{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt_Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt_Start) ProtoMessage() {}
+
+func (x *Doubt_Start) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt_Start.ProtoReflect.Descriptor instead.
+func (*Doubt_Start) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
+}
+
+func (x *Doubt_Start) GetLastSteps() []uint64 {
+	if x != nil {
+		return x.LastSteps
+	}
+	return nil
+}
+
+func (x *Doubt_Start) GetDealt() *Dealt {
+	if x != nil {
+		return x.Dealt
 	}
 	return nil
 }
@@ -3463,7 +3740,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Dealt\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x126\n" +
 	"\ttestimony\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x123\n" +
-	"\bdatasets\x18\xc8\x01 \x03(\v2\x16.swarmweave.v1.DatasetR\bdatasets\"\xdb\x01\n" +
+	"\bdatasets\x18\xc8\x01 \x03(\v2\x16.swarmweave.v1.DatasetR\bdatasets\"\xb4\x02\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x12\n" +
@@ -3472,13 +3749,16 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04mark\x18\x05 \x01(\v2\x13.swarmweave.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12#\n" +
 	"\rdoubtful_from\x18\a \x01(\x04R\fdoubtfulFrom\x12\x14\n" +
-	"\x05dealt\x18\b \x01(\x04R\x05dealt\"\xd0\x02\n" +
+	"\x05dealt\x18\b \x01(\x04R\x05dealt\x12+\n" +
+	"\x05stamp\x18\xe8\a \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x12*\n" +
+	"\x10controls_version\x18\xe9\a \x01(\x04R\x0fcontrolsVersion\"\x81\x03\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
 	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12,\n" +
 	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\x123\n" +
-	"\x05named\x18\xc4\x04 \x03(\v2\x1c.swarmweave.v1.Dossier.InputR\x05named\x1aJ\n" +
+	"\x05named\x18\xc4\x04 \x03(\v2\x1c.swarmweave.v1.Dossier.InputR\x05named\x12/\n" +
+	"\x05stamp\x18\xe8\a \x01(\v2\x18.swarmweave.v1.TestimonyR\x05stamp\x1aJ\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12\x14\n" +
@@ -3494,7 +3774,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04seal\x18\x04 \x01(\fR\x04seal\"=\n" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\xe0\x02\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\x9c\x04\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
@@ -3505,7 +3785,30 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"borneOutBy\x12\x1b\n" +
 	"\barchives\x18\x9c\x04 \x03(\x06R\barchives\x12\"\n" +
 	"\frecovered_at\x18\xb2\x05 \x01(\x04R\vrecoveredAt\x12>\n" +
-	"\x0frecovering_from\x18\xb3\x05 \x01(\v2\x14.swarmweave.v1.StampR\x0erecoveringFrom*A\n" +
+	"\x0frecovering_from\x18\xb3\x05 \x01(\v2\x14.swarmweave.v1.StampR\x0erecoveringFrom\x12+\n" +
+	"\x05doubt\x18\xe8\a \x01(\v2\x14.swarmweave.v1.DoubtR\x05doubt\x120\n" +
+	"\apardons\x18\xe9\a \x03(\v2\x15.swarmweave.v1.PardonR\apardons\x12+\n" +
+	"\x05taken\x18\xea\a \x03(\v2\x14.swarmweave.v1.StampR\x05taken\x12.\n" +
+	"\x12recovered_controls\x18\xeb\a \x01(\x04R\x11recoveredControls\"\xa8\x02\n" +
+	"\x05Doubt\x12\x1f\n" +
+	"\vis_restored\x18\x01 \x01(\bR\n" +
+	"isRestored\x12*\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x120\n" +
+	"\x05start\x18\x03 \x01(\v2\x1a.swarmweave.v1.Doubt.StartR\x05start\x12.\n" +
+	"\x05heard\x18\x04 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05heard\x12\x1c\n" +
+	"\tdisplaced\x18\x05 \x03(\tR\tdisplaced\x1aR\n" +
+	"\x05Start\x12\x1d\n" +
+	"\n" +
+	"last_steps\x18\x01 \x03(\x04R\tlastSteps\x12*\n" +
+	"\x05dealt\x18\x02 \x01(\v2\x14.swarmweave.v1.DealtR\x05dealt\"\xa2\x01\n" +
+	"\x06Pardon\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x14\n" +
+	"\x05dealt\x18\x03 \x01(\x04R\x05dealt\x127\n" +
+	"\n" +
+	"last_steps\x18\x04 \x03(\v2\x18.swarmweave.v1.TestimonyR\tlastSteps\x12\x1f\n" +
+	"\vis_unmarked\x18\x05 \x01(\bR\n" +
+	"isUnmarked*A\n" +
 	"\x05Terms\x12\x11\n" +
 	"\rTERMS_EARLIER\x10\x00\x12\x0f\n" +
 	"\vTERMS_TRIAL\x10\x01\x12\x14\n" +
@@ -3524,7 +3827,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -3553,90 +3856,103 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Proof)(nil),          // 24: swarmweave.v1.Proof
 	(*Stamp)(nil),          // 25: swarmweave.v1.Stamp
 	(*Credence)(nil),       // 26: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 27: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 28: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 29: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 30: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 31: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 32: swarmweave.v1.Account.Line
-	(*Dossier_Input)(nil),  // 33: swarmweave.v1.Dossier.Input
-	(*WeightsFile)(nil),    // 34: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 35: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 36: swarmweave.v1.Suspension
-	(*Harm)(nil),           // 37: swarmweave.v1.Harm
-	(*Waiver)(nil),         // 38: swarmweave.v1.Waiver
-	(*Span)(nil),           // 39: swarmweave.v1.Span
-	(*Verdict)(nil),        // 40: swarmweave.v1.Verdict
-	(*StepKey)(nil),        // 41: swarmweave.v1.StepKey
-	(*Repair)(nil),         // 42: swarmweave.v1.Repair
-	(*Rollback)(nil),       // 43: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 44: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 45: swarmweave.v1.Guard
-	(*Mark)(nil),           // 46: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 47: swarmweave.v1.Contribution
+	(*Doubt)(nil),          // 27: swarmweave.v1.Doubt
+	(*Pardon)(nil),         // 28: swarmweave.v1.Pardon
+	(*Plan_Group)(nil),     // 29: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 30: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 31: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 32: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 33: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 34: swarmweave.v1.Account.Line
+	(*Dossier_Input)(nil),  // 35: swarmweave.v1.Dossier.Input
+	(*Doubt_Start)(nil),    // 36: swarmweave.v1.Doubt.Start
+	(*WeightsFile)(nil),    // 37: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 38: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 39: swarmweave.v1.Suspension
+	(*Harm)(nil),           // 40: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 41: swarmweave.v1.Waiver
+	(*Span)(nil),           // 42: swarmweave.v1.Span
+	(*Verdict)(nil),        // 43: swarmweave.v1.Verdict
+	(*StepKey)(nil),        // 44: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 45: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 46: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 47: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 48: swarmweave.v1.Guard
+	(*Mark)(nil),           // 49: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 50: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	34, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	35, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	37, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	38, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	36, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	37, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
-	38, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	39, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	39, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	39, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	40, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	39, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	40, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	41, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	42, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	42, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	42, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	43, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	8,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	8,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	8,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
 	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	28, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	30, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	29, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	31, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	11, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	11, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	12, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	29, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	30, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	31, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	32, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	41, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
-	42, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
-	43, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	44, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	45, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	46, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
 	24, // 30: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
-	44, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	44, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	47, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	47, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 33: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	13, // 34: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	31, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	45, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	33, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	48, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
 	14, // 37: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
 	16, // 38: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	32, // 39: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	34, // 39: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
 	21, // 40: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
 	19, // 41: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
 	21, // 42: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
 	19, // 43: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	46, // 44: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	21, // 45: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	21, // 46: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	21, // 47: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	21, // 48: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	33, // 49: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	20, // 50: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	21, // 51: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	25, // 52: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	27, // 53: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 54: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	47, // 55: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	49, // 44: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	25, // 45: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
+	21, // 46: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	21, // 47: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	21, // 48: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	21, // 49: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	35, // 50: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	21, // 51: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
+	20, // 52: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	21, // 53: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	25, // 54: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	27, // 55: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	28, // 56: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	25, // 57: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Stamp
+	25, // 58: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	36, // 59: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	21, // 60: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	21, // 61: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	29, // 62: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 63: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	50, // 64: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	20, // 65: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -3652,16 +3968,16 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,7 +28,7 @@ type Inventory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Stamp   *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Bunches []*Inventory_Bunch     `protobuf:"bytes,2,rep,name=bunches,proto3" json:"bunches,omitempty"`
-	// Only what it says of pardons.
+	// Only what it says of archives, pardons and recoveries.
 	Credence      *Credence `protobuf:"bytes,3,opt,name=credence,proto3" json:"credence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -130,9 +130,11 @@ func (x *Records) GetRecords() []*Records_Record {
 }
 
 type SealedInventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inventory     []byte                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	Seal          []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory []byte                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Seal      []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// A witness shows it once it has stored all of the inventory.
+	Testimony     *Testimony `protobuf:"bytes,3,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,12 +183,21 @@ func (x *SealedInventory) GetSeal() []byte {
 	return nil
 }
 
+func (x *SealedInventory) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
 type CopyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of the inventory which the caller has seen last.
+	// That of the inventory which the caller has seen last. Unless it wants pieces, it has stored that one.
 	Seal []byte `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The digests of pieces that it lacks.
-	Wanted        [][]byte `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted [][]byte `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// Those that a conductor may not have seen yet.
+	Testimonies   []*Testimony `protobuf:"bytes,3,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +242,13 @@ func (x *CopyRequest) GetSeal() []byte {
 func (x *CopyRequest) GetWanted() [][]byte {
 	if x != nil {
 		return x.Wanted
+	}
+	return nil
+}
+
+func (x *CopyRequest) GetTestimonies() []*Testimony {
+	if x != nil {
+		return x.Testimonies
 	}
 	return nil
 }
@@ -444,8 +462,8 @@ type Inventory_Bunch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The SHA-256 of each piece.
 	Pieces [][]byte `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	// It is published code, which only archives keep.
-	IsCode        bool `protobuf:"varint,2,opt,name=is_code,json=isCode,proto3" json:"is_code,omitempty"`
+	// Only archives keep it, and a recovery can do without.
+	IsBulky       bool `protobuf:"varint,2,opt,name=is_bulky,json=isBulky,proto3" json:"is_bulky,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,9 +505,9 @@ func (x *Inventory_Bunch) GetPieces() [][]byte {
 	return nil
 }
 
-func (x *Inventory_Bunch) GetIsCode() bool {
+func (x *Inventory_Bunch) GetIsBulky() bool {
 	if x != nil {
-		return x.IsCode
+		return x.IsBulky
 	}
 	return false
 }
@@ -550,25 +568,27 @@ var File_swarmweave_v1_witness_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/witness.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xe0\x01\n" +
+	"\x1bswarmweave/v1/witness.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xe2\x01\n" +
 	"\tInventory\x12*\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x128\n" +
 	"\abunches\x18\x02 \x03(\v2\x1e.swarmweave.v1.Inventory.BunchR\abunches\x123\n" +
-	"\bcredence\x18\x03 \x01(\v2\x17.swarmweave.v1.CredenceR\bcredence\x1a8\n" +
+	"\bcredence\x18\x03 \x01(\v2\x17.swarmweave.v1.CredenceR\bcredence\x1a:\n" +
 	"\x05Bunch\x12\x16\n" +
-	"\x06pieces\x18\x01 \x03(\fR\x06pieces\x12\x17\n" +
-	"\ais_code\x18\x02 \x01(\bR\x06isCode\"t\n" +
+	"\x06pieces\x18\x01 \x03(\fR\x06pieces\x12\x19\n" +
+	"\bis_bulky\x18\x02 \x01(\bR\aisBulky\"t\n" +
 	"\aRecords\x127\n" +
 	"\arecords\x18\x01 \x03(\v2\x1d.swarmweave.v1.Records.RecordR\arecords\x1a0\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"C\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"{\n" +
 	"\x0fSealedInventory\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\fR\tinventory\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\fR\x04seal\"9\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\x126\n" +
+	"\ttestimony\x18\x03 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\"u\n" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x16\n" +
-	"\x06wanted\x18\x02 \x03(\fR\x06wanted\"a\n" +
+	"\x06wanted\x18\x02 \x03(\fR\x06wanted\x12:\n" +
+	"\vtestimonies\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"a\n" +
 	"\tCopyReply\x12<\n" +
 	"\tinventory\x18\x01 \x01(\v2\x1e.swarmweave.v1.SealedInventoryR\tinventory\x12\x16\n" +
 	"\x06pieces\x18\x02 \x03(\fR\x06pieces\"\xf9\x01\n" +
@@ -617,15 +637,17 @@ var file_swarmweave_v1_witness_proto_depIdxs = []int32{
 	7,  // 1: swarmweave.v1.Inventory.bunches:type_name -> swarmweave.v1.Inventory.Bunch
 	10, // 2: swarmweave.v1.Inventory.credence:type_name -> swarmweave.v1.Credence
 	8,  // 3: swarmweave.v1.Records.records:type_name -> swarmweave.v1.Records.Record
-	2,  // 4: swarmweave.v1.CopyReply.inventory:type_name -> swarmweave.v1.SealedInventory
-	11, // 5: swarmweave.v1.Offer.testimonies:type_name -> swarmweave.v1.Testimony
-	2,  // 6: swarmweave.v1.Offer.inventory:type_name -> swarmweave.v1.SealedInventory
-	12, // 7: swarmweave.v1.Offer.marks:type_name -> swarmweave.v1.Mark
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 4: swarmweave.v1.SealedInventory.testimony:type_name -> swarmweave.v1.Testimony
+	11, // 5: swarmweave.v1.CopyRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	2,  // 6: swarmweave.v1.CopyReply.inventory:type_name -> swarmweave.v1.SealedInventory
+	11, // 7: swarmweave.v1.Offer.testimonies:type_name -> swarmweave.v1.Testimony
+	2,  // 8: swarmweave.v1.Offer.inventory:type_name -> swarmweave.v1.SealedInventory
+	12, // 9: swarmweave.v1.Offer.marks:type_name -> swarmweave.v1.Mark
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_witness_proto_init() }

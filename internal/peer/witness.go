@@ -119,7 +119,7 @@ func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kep
 		}
 		var pieces [][]byte
 		for _, bunch := range inventory.Bunches {
-			if !bunch.IsCode || p.config.isArchive() {
+			if !bunch.IsBulky || p.config.isArchive() {
 				pieces = append(pieces, bunch.Pieces...)
 			}
 		}

@@ -123,7 +123,7 @@ func (b *Book) readBunch(ctx context.Context, name bunchName, revision int64, in
 		all.Records = append(all.Records, &pb.Records_Record{Key: string(pair.Key), Value: pair.Value})
 	}
 	encoded, err := proto.Marshal(all)
-	bunch := &pb.Inventory_Bunch{IsCode: strings.HasPrefix(name.from, bundlePrefix)}
+	bunch := &pb.Inventory_Bunch{IsBulky: strings.HasPrefix(name.from, bundlePrefix)}
 	for piece := range slices.Chunk(encoded, inventoryPieceBytes) {
 		digest := sha256.Sum256(piece)
 		bunch.Pieces, into.Pieces[digest] = append(bunch.Pieces, digest[:]), piece
@@ -136,7 +136,7 @@ func (c *Copy) Lacks() (digests [][]byte, isMoreThanCode bool) {
 	for _, bunch := range c.Inventory.GetBunches() {
 		for _, digest := range bunch.Pieces {
 			if c.Pieces[[sha256.Size]byte(digest)] == nil {
-				digests, isMoreThanCode = append(digests, digest), isMoreThanCode || !bunch.IsCode
+				digests, isMoreThanCode = append(digests, digest), isMoreThanCode || !bunch.IsBulky
 			}
 		}
 	}
