@@ -13,11 +13,16 @@ import (
 // left it changes the controls, which hold from a step that nobody has begun (journal/693-protocol-levels.md).
 
 const (
-	// firstLevel is that of a run which has never been raised. Earlier versions had no levels.
+	// firstLevel is that of a run which was begun before level 11, and has never been raised. Earlier versions had no levels.
 	firstLevel = 10
 	// Up to one in so many of a stage's peers is turned away.
 	laggardsIn = 10
 )
+
+// First returns the controls of a new run, which has nobody to wait for, and so begins at its founder's newest level.
+func First(level int) *pb.Controls {
+	return Change{Level: uint32(level), LeastLevel: uint32(level)}.After(nil)
+}
 
 // Level is the version of the protocol for the steps under some controls, which may be nil.
 func Level(controls *pb.Controls) int { return max(firstLevel, int(controls.GetLevel())) }

@@ -2,4 +2,4 @@
 package release
 
 // Version is that of the binary and of the Python package, whose build reads it here.
-const Version = "0.3.0"
+const Version = "0.4.0"

@@ -303,8 +303,9 @@ func (w *world) found(seed uint64) {
 	w.offered, w.accepted = map[string]uint64{}, map[uint64]bool{}
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, w.settings.Stages)}, newJudge(w)
 	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
+	w.controls = controls.First(wire.Spoken.Newest)
 	if w.rogue == nil { // the vectors are nothing like gradients
-		w.controls = controls.Change{Unguarded: new(true)}.After(nil)
+		w.controls = controls.Change{Unguarded: new(true)}.After(w.controls)
 	}
 }
 

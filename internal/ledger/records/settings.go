@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const maxStages = 1024
@@ -70,7 +71,12 @@ func Found(database Database, settings *pb.Settings) error {
 	if err != nil {
 		return err
 	}
+	first, err := encode(controls.First(wire.Spoken.Newest))
+	if err != nil {
+		return err
+	}
 	database.Put(settingsKey, string(encoded))
+	database.Put(controlsKey, first)
 	database.Put(epochKey, number(0))
 	database.Put(firstStepKey(1), number(never))
 	for stage := range settings.Stages {

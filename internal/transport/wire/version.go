@@ -11,8 +11,11 @@ import (
 // in which a step goes on unless controls.Level of its plan's controls says otherwise.
 type Versions struct{ Oldest, Newest int }
 
+// Level11 is the version that release 0.4.0 added. What is new in it holds for a step if controls.Level(plan.Controls) >= Level11.
+const Level11 = 11
+
 // Spoken are the versions of this program.
-var Spoken = Versions{Oldest: 10, Newest: 10}.aheadBy(testLevels)
+var Spoken = Versions{Oldest: Level11 - 1, Newest: Level11}.aheadBy(testLevels)
 
 // testLevels is set by the linker, in the test of an upgrade alone. The versions that it adds differ only in their numbers.
 var testLevels string
