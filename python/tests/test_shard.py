@@ -6,6 +6,8 @@ import gzip
 import io
 import json
 import lzma
+import os
+from pathlib import Path
 
 import numpy as np
 import pyarrow
@@ -15,9 +17,11 @@ from tokenizers import Tokenizer, models, normalizers, processors
 from transformers import AutoTokenizer, LlamaTokenizer, PreTrainedTokenizerFast
 
 from life import tiny
+from swarmweave.errors import Error
 from swarmweave.train import documents, shards, text
 from swarmweave.train.__main__ import main
 from swarmweave.train.documents import Reader
+from swarmweave.train.forms import Form
 from swarmweave.train.tokens import Encoder, Piece
 
 TEXTS = [f'Café {number}, "quoted";\tand\na second line.' for number in range(40)]
@@ -31,8 +35,16 @@ def table(delimiter=",", header=("id", "text")):
 
 
 def as_parquet(**columns):
-    parquet.write_table(pyarrow.table(columns), written := io.BytesIO(), row_group_size=7)
+    parquet.write_table(pyarrow.table(columns), written := io.BytesIO(), row_group_size=7, write_page_checksum=True)
     return written.getvalue()
+
+
+def streams(pack, between=b""):
+    return between.join(pack(LINES[start : start + 500]) for start in range(0, len(LINES), 500)) + between
+
+
+def flipped(content, place):
+    return content[:place] + bytes([content[place] ^ 4]) + content[place + 1 :]
 
 
 def shard(files, tokenizer, to, length, held_out):
@@ -76,6 +88,14 @@ FORMS = {
     "a.json.bz2": [bz2.compress(LINES)],
     "a.ndjson.XZ": [lzma.compress(LINES)],
     "a.jsonl.zst": [pyarrow.compress(LINES[:99], "zstd", True) + pyarrow.compress(LINES[99:], "zstd", True)],
+    "padded.jsonl.xz": [streams(lzma.compress, bytes(100_000))],
+    "parallel.jsonl.bz2": [streams(bz2.compress)],
+    "joined.jsonl": [LINES.replace(b"{", "\ufeff{".encode())],
+    "joined.csv": [table(header=("id", "text")) + "\ufeffid,text\r\n".encode()],
+    "capitals.csv": [table(header=("ID", "Text"))],
+    "commas.csv": [table(";", ("rank, year, month", "text"))],
+    "hive.parquet": [as_parquet(text=[each.encode() for each in TEXTS])],
+    "category.parquet": [as_parquet(text=pyarrow.array(TEXTS).dictionary_encode())],
     "a.data": [LINES],
     "a.jsonl": [LINES.replace(b'"text"', b'"content"'), "--column=content"],
     "a.csv": [table()],
@@ -93,7 +113,84 @@ def test_every_form_gives_the_same_documents(packed, monkeypatch, name):
     assert packed(name, *FORMS[name]) == TEXTS
 
 
+# A last token that fills no sample is dropped, so each text is followed by this one.
+LAST = "The end."
+TABLES = {
+    "open.tsv": ('1\t"Come in\n2\tNo.\n3\tShut it."\n', ['"Come in', "No.", 'Shut it."']),
+    "gap.tsv": ('1\t"Come in\n\n2\tNo.\n3\tShut it."\n', ['"Come in', "No.", 'Shut it."']),
+    "unclosed.tsv": ('1\t"Come in\n2\tNo.\n', ['"Come in', "No."]),
+    "speech.tsv": ('1\t"Stop," she said.\n2\t"Why?"\n', ['"Stop," she said.', '"Why?"']),
+    "inches.tsv": ('1\tA 27" screen\n2\t"Why?"\n', ['A 27" screen', '"Why?"']),
+    "tabs.csv": ('1\t"Come in\n2\tShut it."\n', ['"Come in', 'Shut it."']),
+    "pandas.tsv": ('1\t"""Stop,"" she said."\n2\t"Why?"\n', ['"Stop," she said.', "Why?"]),
+    "code.tsv": ('1\t"def f():\n\treturn 1"\n', ["def f():\n\treturn 1"]),
+    "other-cell.tsv": ('"1"\tone\n2\t"two\n\nlines"\n', ["one", "two\n\nlines"]),
+    "told.tsv": ('1\t"Why?"\n', ['"Why?"'], "--no-quoting"),
+    "told-so.tsv": ('1\t"Why?"\n', ["Why?"], "--quoting"),
+}
+
+
+@pytest.mark.parametrize("name", TABLES)
+def test_a_tsv_has_quoting_only_if_it_shows_that(packed, name):
+    rows, texts, *flags = TABLES[name]
+    assert packed(name, f"id\ttext\n{rows}9\t{LAST}\n".encode(), *flags) == [*texts, LAST]
+
+
+CELLS = {
+    "typed.csv": ('id, text\n1, "Well, one."\n2, two\n', ["Well, one.", "two"]),
+    "aligned.csv": ("text  , id\none   , 1\nthree , 2\n", ["one", "three"]),
+    "indented.csv": ('id,text\n1,  one\n2," ""two"" "\n', ["  one", ' "two" ']),
+    "returns.csv": ('id,text\r\n1,"10%\r20%\r\ndone"\r\n', ["10%\r20%\r\ndone"]),
+    "mac.csv": ("id,text\r1,one\r2,two\r", ["one", "two"]),
+}
+
+
+@pytest.mark.parametrize("name", CELLS)
+def test_a_cell_keeps_its_own_spaces_and_line_ends(packed, name):
+    assert packed(name, CELLS[name][0].encode()) == CELLS[name][1]
+
+
+STRAY = {
+    "latin.csv": table() + b"41,caf\xe9\n",
+    "zero.csv": table() + b"41,a\0\n",
+    "latin.parquet": as_parquet(text=pyarrow.array([*map(str.encode, TEXTS), b"caf\xe9"]).view(pyarrow.string())),
+}
+
+
+@pytest.mark.parametrize("name", STRAY)
+def test_a_stray_byte_spoils_only_its_row(packed, capsys, name):
+    assert packed(name, STRAY[name]) == TEXTS
+    assert "Skipped 1 bad records. The first: row 4" in capsys.readouterr().out
+
+
+def test_a_pipe_is_prose_only_on_request():
+    def read(reader):
+        out, into = os.pipe()
+        os.write(into, b"@book{a}\n")
+        os.close(into)
+        with os.fdopen(out):
+            return ["".join(document) for document in reader.read(Path(f"/dev/fd/{out}"))]
+
+    with pytest.raises(Error, match="--format text"):
+        read(Reader())
+    assert read(Reader(Form.TEXT)) == ["@book{a}\n"]
+
+
+def test_a_parquet_files_memory_is_level(tmp_path):
+    def most_held(rows):
+        parquet.write_table(
+            pyarrow.table({"text": [os.urandom(5000).hex() for _ in range(rows)]}),
+            path := tmp_path / "a.parquet",
+            write_batch_size=8,
+        )
+        before = pyarrow.total_allocated_bytes()
+        return max(pyarrow.total_allocated_bytes() - before for _ in Reader().read(path))
+
+    assert most_held(5000) < 1.5 * most_held(500)
+
+
 PROSE = {
+    "page.md": "---\ntitle: A page\nlang: en\n---\n# A page\n",
     "commas.txt": "Well, then.\n" * 30,
     "indented.py": "\tpass\n" * 30,
     "README": "[![badge](a.svg)](b)\n<p>A start.</p>\n",
@@ -112,8 +209,19 @@ def test_anything_is_prose_on_request(packed):
 
 
 REFUSED = {
-    "latin.txt": (b"word " * 20_000 + b"caf\xe9", "not text in UTF-8"),
-    "latin.csv": (table() + b"41,caf\xe9\n", "not text in UTF-8"),
+    "latin.txt": (b"word\n" * 20_000 + b"caf\xe9", "not text in UTF-8 at line 20,001"),
+    "latin.csv": (b"id,text\n" + b"1,tea\n" * 30 + b"2,caf\xe9\n" * 3, "not text in UTF-8.* row 32 "),
+    "wide.csv": (table().decode().encode("utf-16"), "not text in UTF-8"),
+    "second.jsonl.xz": (lzma.compress(LINES) + flipped(lzma.compress(LINES), 2), "cannot be unpacked"),
+    "second.jsonl.bz2": (bz2.compress(LINES) + flipped(bz2.compress(LINES), 60), "cannot be unpacked"),
+    "cut.jsonl.xz": (lzma.compress(LINES) + lzma.compress(LINES)[:3], "cannot be unpacked"),
+    "empty.jsonl.gz": (b"", "cannot be unpacked"),
+    "flipped.parquet": (as_parquet(text=TEXTS).replace(b"second", b"secund", 1), "checksum"),
+    "either.tsv": (b'id\ttext\n1\t"Why?"\n', "--no-quoting .* or --quoting"),
+    "spaces.csv": (b'id,text\n1, "one"\n', "a space before it"),
+    "twice.csv": (b"text,text\na,b\n", "two columns"),
+    "rows.txt": (b"- id: 1\n  text: one\n- id: 2\n  text: two\n", "YAML"),
+    "documents.txt": (b"---\ntext: one\n---\ntext: two\n", "YAML"),
     "notepad.txt": ("word ".encode("utf-16") * 99, "not text in UTF-8"),
     "wide.txt": ("word ".encode("utf-16-le") * 99, "not text in UTF-8"),
     "packed.jsonl": (gzip.compress(LINES), "nor named as one of .*gz"),
@@ -138,7 +246,8 @@ REFUSED = {
     "crawl": (b"WARC/1.0\r\nWARC-Type: conversion\r\n", "web archive"),
     "wiki.bz2": (bz2.compress(b'<mediawiki xml:lang="en">'), "XML"),
     "missing.jsonl": (b"<!DOCTYPE html><title>404</title>", "HTML"),
-    "rows.yaml": (b"- text: one\n- text: two\n", "no kind that `shard` knows"),
+    "rows.yaml": (b"- text: one\n- text: two\n", "YAML"),
+    "a.bib": (b"@book{a}\n", "no kind that `shard` knows"),
     "other.jsonl": (LINES.replace(b'"text"', b'"body"'), r"line 1 of .* only \['id', 'body'\].*--column"),
     "other.csv": (table(header=("id", "body")), "--column"),
     "other.parquet": (as_parquet(body=TEXTS), "--column"),

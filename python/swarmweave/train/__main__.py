@@ -31,6 +31,8 @@ def _parser() -> argparse.ArgumentParser:
     shard.add_argument("files", nargs="+", type=Path, help="each is a document, or has them as JSON lines or a table")
     shard.add_argument("--format", type=Form, choices=list(Form), help="of all files (default: by name and start)")
     shard.add_argument("--column", default="text", help="the key or column that has the text (default: text)")
+    quoting = "whether a table's quotation marks enclose cells (default: in CSV, and in TSV that shows it)"
+    shard.add_argument("--quoting", action=argparse.BooleanOptionalAction, help=quoting)
     shard.add_argument("--special-tokens", action="store_true", help="read text such as </s> as that special token")
     shard.add_argument("--model", required=True, help="whose tokenizer to use: a folder, or a name on Hugging Face")
     shard.add_argument("--revision", default="main", help="the model's branch or commit there")

@@ -12,7 +12,7 @@ from .tokens import Encoder
 def shard(flags: argparse.Namespace) -> None:
     from transformers import AutoTokenizer  # which `merge` need not wait for
 
-    reader = Reader(flags.format, flags.column)
+    reader = Reader(flags.format, flags.column, flags.quoting)
     encoder = Encoder(fetch(AutoTokenizer, flags.model, revision=flags.revision), flags.special_tokens)
     index, lookalikes = text.shard(flags.files, reader, encoder, flags.to, flags.length, flags.held_out)
     print(f"Read {reader.tally.documents:,} documents.")

@@ -48,6 +48,8 @@ _STRUCTURED = {
 DELIMITERS = ",;\t|"
 # Bare names make a table, however few or long its rows are.
 _HEADER = re.compile(rf'("?\w*"?[{DELIMITERS}])*"?[^\W\d]\w*"?[{DELIMITERS}]"?[^\W\d]\w*"?\r?\n', re.ASCII)
+_YAML_LINE = re.compile(r"(---|\.\.\.|%YAML|#|\s|$|(- )?[a-z_]\w*:(\s|$))")
+_YAML_KEY = re.compile(r"(?:\s*- )?([a-z_]\w*):(?:\s|$)")
 _TABLE_ROWS = range(3, 21)  # so many rows of one width make a table
 
 
@@ -57,18 +59,18 @@ def refuse_pointer(path: PurePath, start: bytes) -> None:
             raise Error(f"{path} only points to its data: fetch that with {command}")
 
 
-def by_name(name: str) -> Form | None:
-    """Gives None for a suffix that it does not know. A pipe, or a part such as `data.00`, may be text."""
+def by_name(name: str, is_pipe: bool) -> Form | None:
+    """Gives None for a suffix that it does not know. A part such as `data.00` may be text, and a pipe anything."""
     suffixes = [suffix[1:] for suffix in PurePath(name.lower()).suffixes if suffix[1:].isalpha()]
-    return _BY_SUFFIX.get(suffixes[-1]) if suffixes else Form.TEXT
+    if suffixes:
+        return _BY_SUFFIX.get(suffixes[-1])
+    return None if is_pipe else Form.TEXT
 
 
 def by_start(path: PurePath, named: Form | None, start: str) -> Form:
     """Settles a file whose name leaves doubt. `start` has its first line whole, if that begins like JSON."""
     start = start.lstrip()
     refuse_pointer(path, start[:POINTER_BYTES].encode(errors="replace"))
-    if named in (Form.CSV, Form.TSV):
-        return named
     if _is_json(start.partition("\n")[0], dict):
         return Form.JSONL
     found = next((what for pattern, what in _STRUCTURED.items() if re.match(pattern, start)), None)
@@ -80,6 +82,8 @@ def by_start(path: PurePath, named: Form | None, start: str) -> Form:
         found = "JSON after its first lines: give --format jsonl, which skips those"
     if found is None and (_HEADER.match(start) or any(_is_table(start, delimiter) for delimiter in DELIMITERS)):
         found = "a table: give --format csv or tsv"
+    if found is None and _is_yaml(start):
+        found = f"YAML: {_CONVERT}"
     if found is None and named is None:
         found = f"of no kind that `shard` knows: {_CONVERT}, or name its --format"
     if found is not None:
@@ -103,6 +107,13 @@ def _has_objects_further_on(start: str) -> bool:
     """A file may begin with a comment, or amid a line, as after `split -b`."""
     lines = start.split("\n", _TABLE_ROWS.stop)[1:-1]
     return 2 * sum(_is_json(line, dict) for line in lines) > len(lines)
+
+
+def _is_yaml(start: str) -> bool:
+    """Records repeat their keys, which a page's front matter does not."""
+    lines = start.split("\n")[:-1]
+    keys = [found[1] for found in map(_YAML_KEY.match, lines) if found]
+    return len(set(keys)) < len(keys) and all(map(_YAML_LINE.match, lines))
 
 
 def _is_table(start: str, delimiter: str) -> bool:

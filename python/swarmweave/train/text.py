@@ -46,6 +46,7 @@ def shard(
     index = shards.Index(length, encoder.vocabulary, fingerprint(encoder.tokenizer))
     options: dict[str, object] = {"--model": index.tokenizer, "--length": length, "--held-out": held_out}
     options |= {"--format": reader.form, "--column": reader.column, "--special-tokens": encoder.means_special_tokens}
+    options |= {"--quoting": reader.quoting}
     folder = unfinished.Folder(to.resolve(), files, options)
     # The workers come first, or they would inherit the folder's lock.
     with _workers(encoder, files) as encode_all, folder.claimed():
