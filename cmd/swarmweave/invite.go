@@ -93,8 +93,8 @@ func (c *inviteCommand) print(ctx context.Context) error {
 		return list.Write(os.Stdout, func(person string) string { return personal(person).Encode() })
 	case c.Person != nil:
 		invite = personal(identity.TidyName(*c.Person))
-		if err := identity.CheckName(invite.Person); err != nil {
-			return fmt.Errorf("--person needs a name that a peer could have: %w", err)
+		if err := identity.CheckPerson(invite.Person); err != nil {
+			return fmt.Errorf("--person needs a name: %w", err)
 		}
 	case !c.Shared && invite.CodeKey != (identity.Pin{}) && !c.isTrial(ctx):
 		return errors.New("a run in production gives each volunteer an invite of their own: " +

@@ -40,7 +40,7 @@ func (c *Coordinator) TradeBans(ctx context.Context, kept *pb.Bans) (*pb.Bans, e
 func personOf(ctx context.Context, ticket uint64) string {
 	for _, name := range metadata.ValueFromIncomingContext(ctx, control.PersonHeader) {
 		name = identity.TidyName(name)
-		if identity.CheckName(name) == nil && identity.PersonID(name) == ticket {
+		if identity.CheckPerson(name) == nil && identity.PersonID(name) == ticket {
 			return name
 		}
 	}

@@ -60,59 +60,19 @@ func readLines(text string) (List, error) {
 	return list, nil
 }
 
-// readTable goes by the separator under which some row names the column. What comes before that row is a title.
-func readTable(text, column string) (list List, err error) {
-	isColumn := func(cell string) bool { return identity.Alike(cell, column) }
-	for _, separator := range ",;\t|" {
-		table := csv.NewReader(strings.NewReader(text))
-		table.Comma, table.FieldsPerRecord, table.TrimLeadingSpace = separator, -1, separator != '\t'
-		for err = nil; err == nil && !slices.ContainsFunc(list.header, isColumn); {
-			list.header, err = table.Read()
-		}
-		if err != nil {
-			list.header = nil
-			continue
-		}
-		list.column = slices.IndexFunc(list.header, isColumn)
-		if slices.ContainsFunc(list.header[list.column+1:], isColumn) {
-			return list, fmt.Errorf("two columns are called %q: rename one", column)
-		}
-		list.rows, err = readRows(table, len(list.header))
-		return list, err
-	}
-	return list, fmt.Errorf("no row has a cell %q: give --column the header of the names' column", column)
-}
-
-func readRows(table *csv.Reader, width int) (rows []row, err error) {
-	for {
-		cells, err := table.Read()
-		if errors.Is(err, io.EOF) {
-			return rows, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("%w: mend its quotes, or save it again from a spreadsheet", err)
-		}
-		line, _ := table.FieldPos(0)
-		cells = append(cells, make([]string, width)...)
-		if !isBlank(cells[width:]) {
-			return nil, fmt.Errorf("line %d has more cells than the header: put quotes round any that has a %q", line, table.Comma)
-		}
-		rows = append(rows, row{line, cells[:width]})
-	}
-}
-
 // check names every line that is at fault, so that a list of hundreds is mended in one go.
 func (l List) check() (faults error) {
 	lineOf := map[identity.ID]int{}
 	for _, r := range l.rows {
 		name := identity.TidyName(r.cells[l.column])
-		switch first, isTaken := lineOf[identity.PersonID(name)]; {
-		case identity.CheckName(name) != nil:
-			faults = errors.Join(faults, fmt.Errorf("line %d: %q cannot be a person's name: give 1 to 64 bytes of printable text, which is neither an ID nor %q",
-				r.line, name, identity.ArchiveName))
+		person, fault := identity.PersonID(identity.WithoutJoiners(name)), identity.CheckPerson(name)
+		switch first, isTaken := lineOf[person]; {
+		case fault != nil:
+			faults = errors.Join(faults, fmt.Errorf("line %d: %w", r.line, fault))
 		case isTaken:
 			faults = errors.Join(faults, fmt.Errorf("lines %d and %d both name %q, who would have one credit and one ban: drop one, or tell them apart", first, r.line, name))
 		default:
-			lineOf[identity.PersonID(name)] = r.line
+			lineOf[person] = r.line
 		}
 	}
 	if len(l.rows) == 0 {

@@ -35,6 +35,31 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestEachPersonOfATableIsFoundInItsColumn(t *testing.T) {
+	for _, text := range []string{
+		"Time;Name;What may we show?\n9:00;Ada;GPU, name\n9:05;Ben;GPU, country\n9:30;Cleo;GPU, town\n",
+		"Volunteers, name, town\nName|Mail\nAda|a\nBen|b\nCleo|c\n",
+		"\tName\n0\tAda\n1\tBen\n2\tCleo\n",
+		"Name\tNotes\nAda\t\"Always on\nBen\tNone\nCleo\tAn iMac 27\"\n",
+		"Name\tNotes\nAda\nBen\tAn iMac 27\"\nCleo\tNone\n",
+		"Name\tNotes\nAda\t\"Two\nlines\"\n\"Ben\"\t\"27\"\"\"\nCleo\n",
+		"Name\n\u202aAda\u202c\nBen\u200b\n\ufeffCleo\n",
+	} {
+		list, err := Read([]byte(text), "Name")
+		if persons, _ := invited(list); err != nil || !slices.Equal(persons, []string{"Ada", "Ben", "Cleo"}) {
+			t.Errorf("%q gives %q (%v)", text, persons, err)
+		}
+	}
+}
+
+func TestNamesInOtherScriptsAreKeptAsTheyAre(t *testing.T) {
+	names := []string{"สมชาย ตัวอย่างเจริญสุขใจดี", "Примерова Александра Константиновна", "علی\u200cرضا نمونه\u200cزاده"}
+	list, err := Read([]byte(strings.Join(names, "\n")), "")
+	if persons, _ := invited(list); err != nil || !slices.Equal(persons, names) {
+		t.Errorf("it gives %q (%v)", persons, err)
+	}
+}
+
 func TestAListThatMayMeanSomethingElseIsRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"Ada\nBo\n ADA", "", "lines 1 and 3"},
@@ -47,6 +72,11 @@ func TestAListThatMayMeanSomethingElseIsRefused(t *testing.T) {
 		{"name,mail\n,a@b", "name", "line 2"},
 		{"name,mail\nLovelace, Ada,a@b", "name", "more cells"},
 		{"name\n\"Ada\nBo", "name", "quotes"},
+		{"name\tnote\nAda\t\"On\nBo\nCy\t27\"\n", "name", "line 3"},
+		{"name\nwho;mail\nAda;a@b", "name", "more cells"},
+		{"a,name,b;name\n1,Ada,2;Bo", "name", "rename"},
+		{"Ada\nA\u200cda", "", "lines 1 and 2"},
+		{strings.Repeat("я", 65), "", "64 characters"},
 	} {
 		if _, err := Read([]byte(c[0]), c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gives %v, want %q", c[0], err, c[2])

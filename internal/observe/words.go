@@ -28,7 +28,7 @@ func printableAbort(why string) string { return printable(why, 800) }
 
 func printable(text string, mostBytes int) string {
 	return strings.Map(func(r rune) rune {
-		if unicode.IsPrint(r) {
+		if unicode.IsPrint(r) || unicode.Is(unicode.Join_Control, r) { // which some names are spelt with
 			return r
 		}
 		return unicode.ReplacementChar

@@ -81,17 +81,25 @@ const ArchiveName = "archive"
 
 // CheckName says whether a peer may have this name. Names end up in logs and terminals.
 func CheckName(name string) error {
-	unprintable := func(r rune) bool { return !unicode.IsPrint(r) }
-	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unprintable) {
+	if name == "" || len(name) > maxNameBytes || !isPrintable(name) {
 		return fmt.Errorf("%q cannot be a peer's name: choose 1 to %d bytes of printable text", name, maxNameBytes)
 	}
-	if id, err := strconv.ParseUint(name, 16, 64); err == nil && name == FormatID(id) {
+	if isID(name) {
 		return fmt.Errorf("the name %q would pass for a peer's ID: choose another with --name", name)
 	}
 	if name == ArchiveName {
 		return fmt.Errorf("the name %q is kept for the organiser's archive: choose another with --name", name)
 	}
 	return nil
+}
+
+func isPrintable(name string) bool {
+	return utf8.ValidString(name) && !strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) })
+}
+
+func isID(name string) bool {
+	id, err := strconv.ParseUint(name, 16, 64)
+	return err == nil && name == FormatID(id)
 }
 
 // template describes a certificate that is valid whatever the time.

@@ -3,8 +3,10 @@ package identity
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -29,5 +31,29 @@ func outline(name string) string {
 	}, norm.NFKC.String(name)))
 }
 
-// TidyName is a name as it is shown.
-func TidyName(name string) string { return norm.NFC.String(strings.Join(strings.Fields(name), " ")) }
+// TidyName is a name as it is shown. It lacks the unseen marks that come along when one is pasted.
+func TidyName(name string) string {
+	name = strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Cf, r) && !unicode.Is(unicode.Join_Control, r) {
+			return -1
+		}
+		return r
+	}, name)
+	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+}
+
+// WithoutJoiners drops the unseen marks that belong to the spelling of Persian and Indian names.
+func WithoutJoiners(name string) string {
+	return strings.NewReplacer("\u200c", "", "\u200d", "").Replace(name)
+}
+
+// CheckPerson says whether an invite may be made out to this name, once it is tidy. No certificate has to hold it.
+func CheckPerson(name string) error {
+	const mostCharacters = 64
+	seen := WithoutJoiners(name)
+	if seen == "" || utf8.RuneCountInString(name) > mostCharacters || !isPrintable(seen) || isID(seen) || seen == ArchiveName {
+		return fmt.Errorf("%q cannot be a person's name: give 1 to %d characters of printable text, which is neither an ID nor %q",
+			name, mostCharacters, ArchiveName)
+	}
+	return nil
+}
