@@ -9,16 +9,36 @@ import (
 	"slices"
 )
 
-// Whole is one voice. Every number up to 22 divides it, so ties are exact. A person with more keys loses what is left over.
-const Whole = 232_792_560
-
-// Shares takes each key's person, and returns each key's part of a voice.
+// Shares takes each key's person, and returns each key's part of a voice. Only the parts of one call can be compared.
 func Shares(persons []uint64) []int64 {
 	keys, shares := keysOf(persons), make([]int64, len(persons))
+	whole := wholeFor(keys)
 	for i, person := range persons {
-		shares[i] = Whole / max(1, keys[person])
+		shares[i] = whole / max(1, keys[person])
 	}
 	return shares
+}
+
+// wholeFor is a voice that each person's number of keys divides, so that ties are exact. That is too large only for
+// many persons with many keys each, and the parts are then rounded.
+func wholeFor(keys map[uint64]int64) int64 {
+	const largest = 1 << 44 // the sum of all voices must fit, twice
+	whole := int64(1)
+	for _, count := range keys {
+		factor := count / gcd(whole, count)
+		if whole > largest/factor {
+			return largest
+		}
+		whole *= factor
+	}
+	return whole
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 func keysOf(persons []uint64) map[uint64]int64 {

@@ -31,6 +31,21 @@ func TestKeysDecideIfAllAreNobodysOrOnePersons(t *testing.T) {
 	}
 }
 
+func TestTwoPersonsTieHoweverManyKeysEachHas(t *testing.T) {
+	for many := 1; many <= 70; many++ {
+		for _, few := range []int{1, 23, 64} {
+			var ayes, noes voice.Poll
+			for _, person := range slices.Concat(slices.Repeat([]uint64{7}, many), slices.Repeat([]uint64{8}, few)) {
+				ayes.Add(person, person == 7)
+				noes.Add(person, person != 7)
+			}
+			if ayes.Most() || noes.Most() {
+				t.Errorf("%d keys against %d are no tie", many, few)
+			}
+		}
+	}
+}
+
 func TestNoNumberOfKeysOutweighsTwoPersons(t *testing.T) {
 	for _, keys := range []int{1, 2, 23, 50_000} {
 		var words voice.Words
