@@ -16,7 +16,7 @@ from by_hand import do
 from test_slopes import HONEST, WIDTH, Around, hooked
 from torch import nn
 
-from swarmweave import Unavailable
+from swarmweave import Error, Unavailable
 from swarmweave.client import Client
 from swarmweave.torch import Part, Stage, activation_bytes, examination, question
 from swarmweave.torch.passes import Job, Passes, Sample, Work
@@ -65,6 +65,15 @@ def test_other_weights_samples_and_precisions_give_the_same_answer_and_it_leaves
     torch.testing.assert_close((one.module.state_dict(), torch.get_rng_state()), (before, drawn), rtol=0, atol=0)
     assert one.module.training and all(weight.grad is None for weight in one.module.parameters())
     assert "generator" in model or are_alike(first, in_16_bits(asked, other))
+
+
+def test_a_probe_leaves_nothing_in_the_sum_of_a_weight_that_the_module_has_not_registered():
+    module, outside = nn.Linear(WIDTH, WIDTH), nn.Parameter(torch.ones(WIDTH))
+    outside.grad = torch.ones(WIDTH)
+    sample = Sample(module, lambda x: {"": module(x[""]) * outside}, sample_of(module).inputs, [outside])
+    with pytest.raises(Error, match="cannot be given others"):
+        question.answer(question.pose(sample), sample)
+    assert outside.grad.tolist() == [1] * WIDTH
 
 
 def test_a_gradient_that_is_nothing_but_rounding_may_have_that_in_one_trainer_alone():

@@ -69,7 +69,7 @@ def pose(of: Sample) -> bytes:
             forms[name] = {"shape": x.shape, "size": size if 0 < size < math.inf else 1, "signed": bool((x < 0).any())}
         else:
             kept[name] = x.detach().cpu().clone(memory_format=torch.contiguous_format)
-    with _leaving_no_mark(of.module) as device:
+    with _leaving_no_mark(of) as device:
         before = generators.places(device)
         of.run({name: x.clone() for name, x in of.inputs.items()})
         draws = generators.places(device) != before or generators.has_own(of.module)
@@ -115,7 +115,7 @@ def _folded(rows: np.ndarray) -> np.ndarray:
 def _compute(asked: _Question, of: Sample, values: _Values) -> tuple[list[object], np.ndarray]:
     """Gives each tensor's kind, and its sketch."""
     inputs = {name: asked.input(name, like, values) for name, like in of.inputs.items()}
-    with _leaving_no_mark(of.module):
+    with _leaving_no_mark(of):
         with (
             _made_up_weights(of, values) as weights,
             evaluating(of.module) if asked.is_evaluated else contextlib.nullcontext(),
@@ -124,16 +124,22 @@ def _compute(asked: _Question, of: Sample, values: _Values) -> tuple[list[object
             outputs = of.run({name: x.clone() for name, x in inputs.items()})
             outputs = {name: x for name, x in sorted(outputs.items()) if x.requires_grad and x.is_floating_point()}
             arithmetic.backward(outputs, {name: values.make(name, x.shape, x) for name, x in outputs.items()})
-        if any(weight.grad is not None for weight in of.module.parameters()):
-            raise Error("the module keeps references to its weights, so it cannot be given others")
+        if any(weight.grad is not None for weight in _weights(of)):
+            raise Error("the module keeps references to weights, so it cannot be given others")
     leaves = [*(x for _, x in sorted(inputs.items()) if x.requires_grad), *weights]
     tensors = [*([x] for x in outputs.values()), *([] if x.grad is None else [x.grad.to_dense()] for x in leaves)]
     return [*outputs, *(x.shape for x in leaves)], np.stack([*map(sketch.project, tensors)])
 
 
+def _weights(of: Sample) -> list[torch.Tensor]:
+    """A module may use a trained weight that it has not registered."""
+    return [*of.module.parameters(), *of.trained]
+
+
 @contextlib.contextmanager
-def _leaving_no_mark(module: torch.nn.Module) -> Iterator[torch.device]:
+def _leaving_no_mark(of: Sample) -> Iterator[torch.device]:
     """Whatever is drawn within is new each time, and so widens the margins."""
+    module = of.module
     device = next(module.parameters()).device
     buffers = [
         (owner, name, buffer.clone() if buffer.numel() <= PERIOD else buffer)
@@ -145,7 +151,7 @@ def _leaving_no_mark(module: torch.nn.Module) -> Iterator[torch.device]:
     nested = [x for table in tables for name, x in table.items() if type(x) in (dict, list, set) and name not in TORCHS]
     attributes, containers = [(table, table.copy()) for table in tables], [(x, x.copy()) for x in nested]
     try:
-        with gradients_aside(module.parameters()), with_buffers(buffers), seeded(secrets.randbits(63), device):
+        with gradients_aside(_weights(of)), with_buffers(buffers), seeded(secrets.randbits(63), device):
             yield device
     finally:
         for own, before in attributes:  # one may say how much of a buffer is filled
