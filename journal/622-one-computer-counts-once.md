@@ -2,7 +2,7 @@
 
 **Problem.** Production asks for two disks and two computations, and counted keys. Two peers on one computer, or a volunteer beside the archive, passed for two. [That needs no liar](bugs/two-peers-on-one-computer-pass-for-two.md).
 
-**The rule.** Each report marks its computer, by the ID of the kernel's boot, hashed with the run's name. In production these count computers:
+**The rule.** Each report marks its computer, by the ID of the kernel's boot ([and since by more](1051-marks-that-a-container-cannot-change.md)), hashed with the run's name. In production these count computers:
 
 | | How |
 | --- | --- |

@@ -58,9 +58,6 @@ func (c exportCommand) Run(ctx context.Context) error {
 	} else if !slices.Contains(verdict.Traces, history.ErrLost) {
 		verdict.Traces = nil // older checkpoints are meant to outlast the receipts
 	}
-	if err := verdict.Objection(model.Snapshots()); err != nil {
-		warnings = append(warnings, err.Error()+".")
-	}
 	for _, warning := range append(observe.TraceWarnings(model.Step, verdict.Traces), warnings...) {
 		fmt.Println("Warning:", warning)
 	}
@@ -141,9 +138,6 @@ func (c exportCommand) describe(model archivestore.Model) {
 			fmt.Printf("Warning: stage %d's state may not be the run's, as %s.\n", stage, state.Doubt)
 		} else if note := notes[state.Basis]; note != "" {
 			fmt.Printf("Note: stage %d's state %s.\n", stage, note)
-		}
-		if from := state.AstrayStep(); from > 0 {
-			fmt.Printf("Warning: stage %d's step %d was computed on wrong weights, and its gradient is in this model. `swarmweave rewind` takes it out.\n", stage, from)
 		}
 		if state.UnauditedStep > 0 {
 			fmt.Printf("Note: stage %d's state rests on the volunteers' checkpoint of step %d, which the archive could not audit.\n", stage, state.UnauditedStep)

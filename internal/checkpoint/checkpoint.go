@@ -53,7 +53,7 @@ func BearsOut(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Basis,
 // entry, which may be nil. An audit on another computer is a second machine's computation.
 func RestsOnOneMachine(footing *pb.Footing, file *pb.Snapshot, named *pb.Checkpoint_File) bool {
 	by := named.GetComputedBy()
-	isSeconded := Same(file, footing.GetAudited()) && (len(by) == 0 || !computer.AreOne(by[0].Host, footing.GetAuditedOn()))
+	isSeconded := Same(file, footing.GetAudited()) && (len(by) == 0 || !computer.MayBeOne(by[0].Host, footing.GetAuditedOn()))
 	return len(by) < 2 && named.GetBasis() != pb.Checkpoint_BASIS_ACCEPTED && !isSeconded
 }
 

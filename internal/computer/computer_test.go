@@ -8,7 +8,7 @@ import (
 )
 
 func TestMarksAreTheSameInOneRunAndUnlikeInAnother(t *testing.T) {
-	if !computer.AreOne(computer.This("a"), computer.This("a")) || computer.AreOne(computer.This("a"), computer.This("b")) {
+	if !computer.MayBeOne(computer.This("a"), computer.This("a")) || computer.MayBeOne(computer.This("a"), computer.This("b")) {
 		t.Errorf("they are %v and %v", computer.This("a"), computer.This("b"))
 	}
 }
@@ -20,6 +20,7 @@ func TestWhoSharesAComputer(t *testing.T) {
 		share        bool
 	}{
 		"a volunteer's two containers":   {leader, &pb.Host{Kernel: 20, System: 21}, &pb.Host{Kernel: 20, System: 22}, true},
+		"two that mask their kernel":     {leader, &pb.Host{Kernel: 20, Unmasked: 5}, &pb.Host{Kernel: 30, Unmasked: 5}, true},
 		"two machines of one image":      {leader, &pb.Host{Kernel: 20, System: 21}, &pb.Host{Kernel: 30, System: 21}, false},
 		"two beside the leader":          {leader, leader, leader, true},
 		"the leader's two namespaces":    {leader, leader, &pb.Host{Kernel: 10, System: 12}, false},
@@ -27,8 +28,24 @@ func TestWhoSharesAComputer(t *testing.T) {
 		"the leader's two containers":    {leader, &pb.Host{Kernel: 10, System: 12, Container: 1}, &pb.Host{Kernel: 10, System: 13, Container: 2}, true},
 		"two in a run at a loopback IP":  {nil, leader, leader, false},
 	} {
-		if share := computer.Of(1, computer.SeenFrom(c.leader, c.a)) == computer.Of(2, computer.SeenFrom(c.leader, c.b)); share != c.share {
+		if share := computer.Of(1, computer.SeenFrom(c.leader, c.a, false)) == computer.Of(2, computer.SeenFrom(c.leader, c.b, false)); share != c.share {
 			t.Errorf("%s share one: %v", name, share)
+		}
+	}
+}
+
+func TestAnOlderPeerSharesAComputerWithAnUpgradedOne(t *testing.T) {
+	leader, older, upgraded := &pb.Host{Kernel: 10}, &pb.Host{Kernel: 20}, &pb.Host{Kernel: 20, Unmasked: 5}
+	if computer.Of(1, computer.SeenFrom(leader, older, true)) != computer.Of(2, computer.SeenFrom(leader, upgraded, true)) {
+		t.Error("they pass for two")
+	}
+}
+
+func TestTwoContainersMayBeOneComputerThatHasRebooted(t *testing.T) {
+	before := &pb.Host{Kernel: 20, Unmasked: 21, System: 22, Hardware: []uint64{1, 2}}
+	for disk, want := range map[uint64]bool{2: true, 3: false} {
+		if computer.MayBeOne(before, &pb.Host{Kernel: 30, Unmasked: 31, System: 32, Hardware: []uint64{4, disk}}) != want {
+			t.Errorf("with disk %d, want %v", disk, want)
 		}
 	}
 }

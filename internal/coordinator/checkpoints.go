@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -47,22 +48,21 @@ func (c *Coordinator) ReadCheckpoints(ctx context.Context, request *pb.Checkpoin
 	return &pb.Checkpoints{Checkpoints: all, RunIsLive: c.isLive(ctx), Disputes: c.disputes(ctx)}, nil
 }
 
-// disputes are the objections that an archive still makes, and those that the organiser has not answered.
-func (c *Coordinator) disputes(ctx context.Context) (all []*pb.Checkpoints_Dispute) {
-	add := func(v *pb.Verdict, stands bool) {
-		if stands {
-			all = append(all, &pb.Checkpoints_Dispute{Stage: v.Compared.GetStage(), Step: v.Compared.GetStep(), BorneOutStep: v.BorneOutStep})
+// disputes are the objections that an archive still makes, and all that the organiser has not answered.
+func (c *Coordinator) disputes(ctx context.Context) []*pb.Checkpoints_Dispute {
+	var objections []*pb.Verdict
+	c.watcher.WithRecord(func(r *observe.Record) { objections = r.Objections() })
+	latest := c.controls(ctx)
+	for _, v := range latest.GetObjections() {
+		if v.Unanswered {
+			objections = append(objections, v)
 		}
 	}
-	c.watcher.WithRecord(func(r *observe.Record) {
-		for _, v := range r.Objections() {
-			add(v, v != nil)
-		}
-	})
-	for _, v := range c.controls(ctx).GetObjections() {
-		add(v, v.Unanswered)
+	var harm *pb.Harm
+	if latest.GetIsHarmUnanswered() {
+		harm = latest.Harm
 	}
-	return all
+	return checkpoint.Disputes(objections, harm, c.ledger.Settings().Stages)
 }
 
 // isLive asks the controls too, as the last glance may be older than a stop.

@@ -116,8 +116,8 @@ func (e *Exporter) publish(ctx context.Context, due entry) error {
 	if due.isLost(verdict) {
 		return nil
 	}
-	if err := verdict.Objection(due.snapshots(len(verdict.Last))); err != nil {
-		return fmt.Errorf("cannot publish step %d, as %w", due.Step, err)
+	if why := verdict.doubt(due.snapshots(len(verdict.Last))); why != "" {
+		return fmt.Errorf("cannot publish step %d, as %s", due.Step, why)
 	}
 	if err := e.Publish(ctx, filepath.Join(e.To, due.Folder)); err != nil {
 		return fmt.Errorf("cannot publish step %d: %w", due.Step, err)

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
@@ -27,6 +28,7 @@ func TestAModelThatIsDoubtedOrLacksAPromisedAuditIsRefused(t *testing.T) {
 		"not audited yet":            {footing: &pb.Footing{Promised: true}, refusal: "has yet to bear it out"},
 		"audited":                    {footing: &pb.Footing{Promised: true}, isAudited: true},
 		"audited after a gap":        {footing: &pb.Footing{Promised: true, MissedStep: 24}, isAudited: true, refusal: "--trust-step 24"},
+		"audited, and found astray":  {footing: &pb.Footing{Promised: true, AstrayStep: 19}, isAudited: true, refusal: "step 19 was computed on wrong weights"},
 		"objected to":                {isObjected: true, refusal: "other weights"},
 		"borne out by a mended one":  {footing: &pb.Footing{Promised: true}, isAudited: true, isObjected: true},
 		"objected to by another":     {isDisputed: true, refusal: "all after step 16 is in doubt"},
@@ -76,6 +78,30 @@ func TestAnExportIsNotPublishedOnceAnotherArchiveDisputesIt(t *testing.T) {
 	a.disputes = []*pb.Checkpoints_Dispute{{Step: 48, BorneOutStep: 16}}
 	if err := a.Deliver(t.Context(), a.now); err == nil || len(a.published) > 0 {
 		t.Errorf("it has published %v (%v)", a.published, err)
+	}
+}
+
+func TestNoModelLeavesTheRunThatHasStepsOfAnUnansweredHarm(t *testing.T) {
+	for why, harm := range map[string]*pb.Harm{
+		"the guard has paused": {Step: 40, GoodStep: 20},
+		"on wrong weights":     {Step: 32, GoodStep: 20, AstrayStage: new(uint32(0))},
+	} {
+		a := newArchive(t)
+		a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 16)
+		a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
+		testkit.Check(t, a.Export(t.Context(), a.now, 32))
+		a.disputes = checkpoint.Disputes(nil, harm, 1)
+		if err := a.Deliver(t.Context(), a.now); err == nil || len(a.published) > 0 {
+			t.Errorf("it has published %v (%v)", a.published, err)
+		}
+		for step, want := range map[uint64]uint64{0: 16, 32: 32} {
+			model, verdict, err := exporter.Choose(t.Context(), a.Store, archivestore.Choice{Step: step}, a.Ledger)
+			testkit.Check(t, err)
+			model.Close()
+			if said := fmt.Sprint(exporter.Refusal(model, verdict)); model.Step != want || !strings.Contains(said, why) {
+				t.Errorf("asked for step %d, it takes %d and says %s", step, model.Step, said)
+			}
+		}
 	}
 }
 

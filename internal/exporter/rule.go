@@ -1,11 +1,13 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -20,7 +22,7 @@ type Verdict struct {
 	Traces []error
 	// IsLive says that trainers are known to be at work.
 	IsLive bool
-	// Disputes are any archive's, and may be about steps that were given up.
+	// Disputes may be about steps that were given up.
 	Disputes []*pb.Checkpoints_Dispute
 	// Unnamed are the stages whose files no checkpoint names.
 	Unnamed []uint32
@@ -28,15 +30,12 @@ type Verdict struct {
 	Unanswered error
 }
 
-// Objection says which dispute puts a model in doubt, or is nil.
-func (v Verdict) Objection(model []*pb.Snapshot) error {
-	for _, d := range v.Disputes {
-		isDoubted := func(at *pb.Snapshot) bool { return at.Stage == d.Stage && at.Step > d.BorneOutStep }
-		if slices.ContainsFunc(model, isDoubted) && !(archivestore.Choice{Last: v.Last}).IsGivenUp(&pb.Snapshot{Stage: d.Stage, Step: d.Step}) {
-			return fmt.Errorf("an archive's script has computed other weights of stage %d than the volunteers did, so all after step %d is in doubt", d.Stage, d.BorneOutStep)
-		}
+// doubt says why the ledger would not have a model leave the run, or is empty.
+func (v Verdict) doubt(model []*pb.Snapshot) (why string) {
+	for _, at := range model {
+		why = cmp.Or(why, checkpoint.Evidence{File: at, Disputes: v.Disputes, Rollbacks: v.Last[at.Stage].GetRollbacks()}.Doubt())
 	}
-	return nil
+	return why
 }
 
 // A Ledger is asked about each stage's state.
@@ -87,8 +86,8 @@ func (ask Ledger) choose(ctx context.Context, store archivestore.Store, choice a
 		return model, Verdict{}, err
 	}
 	verdict := ask.judge(ctx, store, model.Snapshots())
-	choice.Last = verdict.Last
-	if model.Damage == "" && model.Doubted == nil && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
+	choice.Last, choice.Disputes = verdict.Last, verdict.Disputes
+	if model.Damage == "" && model.Doubted == nil && len(verdict.Disputes) == 0 && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
 		return model, verdict, nil
 	}
 	model.Close()
@@ -118,7 +117,10 @@ func Refusal(model archivestore.Model, verdict Verdict) error {
 				"Keep the archive running, and see `swarmweave status`", stage, state.Snapshot.Step)
 		}
 	}
-	return verdict.Objection(model.Snapshots())
+	if why := verdict.doubt(model.Snapshots()); why != "" { // the ledger has learnt of that since the choice
+		return errors.New(why)
+	}
+	return nil
 }
 
 // Shortfall is like Refusal, for a model that stops short of the last step of a run which the ledger says has ended.

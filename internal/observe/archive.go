@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -25,7 +26,7 @@ type Archive struct {
 	Step        uint64  `json:"step"`
 	StepsBehind uint64  `json:"steps_behind"`
 	AgeS        float64 `json:"age_s"`
-	// ExportStep is that of the model which `swarmweave export` would write, if there is one.
+	// ExportStep is that of its newest model which it does not doubt, if there is one.
 	ExportStep *uint64 `json:"export_step,omitempty"`
 	// ExportedUpTo is the last step after which the run still had that model: any between have aborted, or been given up.
 	ExportedUpTo uint64 `json:"exported_up_to,omitempty"`
@@ -101,6 +102,14 @@ func (r *Record) hasWithdrawn(step uint64) bool {
 	return slices.ContainsFunc(r.glance.Archive.Stages, func(g *pb.ArchiveGlance_Stage) bool { return g.NewestStep < step && len(g.Disagreeing) > 0 })
 }
 
+// isDisputed reports whether the ledger puts some stage's state after a step in doubt.
+func (r *Record) isDisputed(step uint64) bool {
+	disputes := checkpoint.Disputes(r.Objections(), r.glance.GetHarm(), uint32(len(r.glance.Stages)))
+	return slices.ContainsFunc(disputes, func(d *pb.Checkpoints_Dispute) bool {
+		return checkpoint.Evidence{File: &pb.Snapshot{Stage: d.Stage, Step: step}, Disputes: disputes}.Doubt() != ""
+	})
+}
+
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
 	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep, ExportedUpTo: shown.ExportedUpTo}
@@ -127,8 +136,10 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	lags := a.Whole && !areIndependent && r.exportLags(shown)
 	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && areIndependent {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
-	} else if lags || r.awaitedTrust(shown) > 0 || r.hasWithdrawn(shown.GetExportStep()) {
+	} else if lags || r.awaitedTrust(shown) > 0 || r.hasWithdrawn(shown.GetExportStep()) || r.isDisputed(shown.GetExportStep()) {
 		a.Text += " An export needs your word."
+	} else if a.ExportStep != nil && shown.DoubtedStep > 0 {
+		a.Text += fmt.Sprintf(" Step %d is not borne out, so `export` refuses without a --step, such as %d.", shown.DoubtedStep, *a.ExportStep)
 	} else if a.ExportStep != nil && a.ExportedUpTo > *a.ExportStep {
 		a.Text += fmt.Sprintf(" An export would be of step %d, which is also the state after step %d.", *a.ExportStep, a.ExportedUpTo)
 	} else if a.ExportStep != nil {

@@ -20,6 +20,8 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 	}
 	unaudited := copyOf(4, false)
 	unaudited.Stages = []*pb.ArchiveGlance_Stage{{UnauditedStep: 3}}
+	ahead := copyOf(4, false)
+	ahead.Archives[0].DoubtedStep = 3
 	lost := copyOf(2, false)
 	lost.Losses = []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, Awaited: []string{"ada"}, AwaitedCount: 1, Waiver: &pb.Waiver{ToStep: 2, LastStep: 4}}}
 	for _, c := range []struct {
@@ -31,6 +33,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		{stage(&pb.ArchiveGlance_Stage{InDoubt: []string{"ada"}, Disagreeing: []string{"ada", "bo"}}), "", "ada and bo have differed"},
 		{stage(&pb.ArchiveGlance_Stage{Failing: []string{"bo"}}), "", "as bo did not give one in time"},
 		{stage(&pb.ArchiveGlance_Stage{UnauditedStep: 3, IndependentStep: 1, HeldSteps: []uint64{1, 3}}), "", "rests on volunteers. It keeps its own of step 1. If you do not trust them, go back with `swarmweave rewind --to 1`"},
+		{ahead, "Step 3 is not borne out, so `export` refuses without a --step, such as 1.", ""},
 		{unaudited, "An export needs your word.", "start it with `--trust-step 3`"},
 		{stage(&pb.ArchiveGlance_Stage{Objection: &pb.Verdict{Compared: &pb.Snapshot{Step: 3}}}), "", "another state of stage 0 after step 3"},
 		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, AcceptableStep: 4}}}, "", "checkpoint of step 4 since, which nothing can check"},

@@ -187,5 +187,5 @@ func (r *Record) wayBackTo(step uint64) string {
 			}
 		}
 	}
-	return "rewind to a checkpoint of that step or an earlier one, which only an archive would still have"
+	return fmt.Sprintf("rewind to a checkpoint of step %d or an earlier one, which only an archive would still have", step)
 }

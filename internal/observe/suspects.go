@@ -77,9 +77,13 @@ func (r *Record) harms() []string {
 	if len(harm.Dominant) > 0 {
 		causes = append(causes, "with most of a stage's work done by "+r.nameSome(harm.Dominant, "other peer")+", which the rest do too little to check")
 	}
+	var held string
+	if harm.GoodStep < harm.RisenSince {
+		held = fmt.Sprintf(" All from step %d on is held against a suspect. If none is at fault, a checkpoint up to step %d will do.", harm.GoodStep+1, harm.RisenSince)
+	}
 	return []string{fmt.Sprintf("The guard has paused the run: the %s has kept rising since step %d, from %.4g to %.4g, %s. "+
-		"Put out whoever is at fault with `swarmweave revoke`, or else lower the learning rate. Then %s, and run `swarmweave resume`.",
-		what, harm.GoodStep, harm.From, harm.To, strings.Join(causes, ", and "), r.wayBackTo(harm.GoodStep))}
+		"Put out whoever is at fault with `swarmweave revoke`, or else lower the learning rate. Then %s, and run `swarmweave resume`.%s",
+		what, cmp.Or(harm.RisenSince, harm.GoodStep), harm.From, harm.To, strings.Join(causes, ", and "), r.wayBackTo(harm.GoodStep), held)}
 }
 
 func (r *Record) nameSome(ids []uint64, other string) string {

@@ -30,8 +30,10 @@ type ArchiveReport struct {
 	// The newest step of which it has every stage's checkpoint.
 	ExportStep *uint64 `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
 	// That model is also the state after this step, as those since have aborted or been given up.
-	ExportedUpTo uint64       `protobuf:"varint,300,opt,name=exported_up_to,json=exportedUpTo,proto3" json:"exported_up_to,omitempty"`
-	Trouble      *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	ExportedUpTo uint64 `protobuf:"varint,300,opt,name=exported_up_to,json=exportedUpTo,proto3" json:"exported_up_to,omitempty"`
+	// That of a later one which is in doubt, so that `export` wants a step to be named, or 0.
+	DoubtedStep uint64       `protobuf:"varint,1050,opt,name=doubted_step,json=doubtedStep,proto3" json:"doubted_step,omitempty"`
+	Trouble     *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The deposits that are on its disk, with all that leads to them, and the stages whose deposits it cannot get.
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
@@ -89,6 +91,13 @@ func (x *ArchiveReport) GetExportStep() uint64 {
 func (x *ArchiveReport) GetExportedUpTo() uint64 {
 	if x != nil {
 		return x.ExportedUpTo
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetDoubtedStep() uint64 {
+	if x != nil {
+		return x.DoubtedStep
 	}
 	return 0
 }
@@ -556,6 +565,7 @@ type ArchiveGlance_Archive struct {
 	Copies       []*Position  `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
 	ExportStep   *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
 	ExportedUpTo uint64       `protobuf:"varint,301,opt,name=exported_up_to,json=exportedUpTo,proto3" json:"exported_up_to,omitempty"`
+	DoubtedStep  uint64       `protobuf:"varint,1050,opt,name=doubted_step,json=doubtedStep,proto3" json:"doubted_step,omitempty"`
 	Trouble      *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The steps whose states it can make.
 	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
@@ -634,6 +644,13 @@ func (x *ArchiveGlance_Archive) GetExportStep() uint64 {
 func (x *ArchiveGlance_Archive) GetExportedUpTo() uint64 {
 	if x != nil {
 		return x.ExportedUpTo
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Archive) GetDoubtedStep() uint64 {
+	if x != nil {
+		return x.DoubtedStep
 	}
 	return 0
 }
@@ -1086,12 +1103,13 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\x90\x03\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xb4\x03\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x12%\n" +
-	"\x0eexported_up_to\x18\xac\x02 \x01(\x04R\fexportedUpTo\x124\n" +
+	"\x0eexported_up_to\x18\xac\x02 \x01(\x04R\fexportedUpTo\x12\"\n" +
+	"\fdoubted_step\x18\x9a\b \x01(\x04R\vdoubtedStep\x124\n" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1e\n" +
@@ -1132,12 +1150,12 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
 	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\x125\n" +
-	"\tobjection\x18\xe4\x05 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\"\xde\r\n" +
+	"\tobjection\x18\xe4\x05 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\"\x82\x0e\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
 	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12;\n" +
-	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\x8f\x03\n" +
+	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\xb3\x03\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -1145,7 +1163,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06copies\x18\x04 \x03(\v2\x17.swarmweave.v1.PositionR\x06copies\x12$\n" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x12%\n" +
-	"\x0eexported_up_to\x18\xad\x02 \x01(\x04R\fexportedUpTo\x124\n" +
+	"\x0eexported_up_to\x18\xad\x02 \x01(\x04R\fexportedUpTo\x12\"\n" +
+	"\fdoubted_step\x18\x9a\b \x01(\x04R\vdoubtedStep\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
 	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1b\n" +
 	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputes\x121\n" +

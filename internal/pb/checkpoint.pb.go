@@ -94,6 +94,56 @@ func (Checkpoint_Basis) EnumDescriptor() ([]byte, []int) {
 	return file_swarmweave_v1_checkpoint_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type Checkpoints_Dispute_Cause int32
+
+const (
+	// An archive's objection.
+	Checkpoints_Dispute_CAUSE_UNSPECIFIED   Checkpoints_Dispute_Cause = 0
+	Checkpoints_Dispute_CAUSE_WRONG_WEIGHTS Checkpoints_Dispute_Cause = 1
+	Checkpoints_Dispute_CAUSE_HARM          Checkpoints_Dispute_Cause = 2
+)
+
+// Enum value maps for Checkpoints_Dispute_Cause.
+var (
+	Checkpoints_Dispute_Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_WRONG_WEIGHTS",
+		2: "CAUSE_HARM",
+	}
+	Checkpoints_Dispute_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":   0,
+		"CAUSE_WRONG_WEIGHTS": 1,
+		"CAUSE_HARM":          2,
+	}
+)
+
+func (x Checkpoints_Dispute_Cause) Enum() *Checkpoints_Dispute_Cause {
+	p := new(Checkpoints_Dispute_Cause)
+	*p = x
+	return p
+}
+
+func (x Checkpoints_Dispute_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Checkpoints_Dispute_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_swarmweave_v1_checkpoint_proto_enumTypes[1].Descriptor()
+}
+
+func (Checkpoints_Dispute_Cause) Type() protoreflect.EnumType {
+	return &file_swarmweave_v1_checkpoint_proto_enumTypes[1]
+}
+
+func (x Checkpoints_Dispute_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Checkpoints_Dispute_Cause.Descriptor instead.
+func (Checkpoints_Dispute_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_swarmweave_v1_checkpoint_proto_rawDescGZIP(), []int{2, 0, 0}
+}
+
 // A Checkpoint names the states after one step: every stage's in a pipeline, and otherwise one stage's.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -285,12 +335,16 @@ func (x *Checkpoints) GetDisputes() []*Checkpoints_Dispute {
 // A Host marks a computer: see package computer.
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the running kernel, which containers share.
+	// Of the running kernel, which most containers share.
 	Kernel uint64 `protobuf:"fixed64,1,opt,name=kernel,proto3" json:"kernel,omitempty"`
 	// Of its installation, name and network, which outlast a boot.
 	System uint64 `protobuf:"fixed64,2,opt,name=system,proto3" json:"system,omitempty"`
 	// Of its name and its processes' namespace, which a container has to itself and a mere network does not.
-	Container     uint64 `protobuf:"fixed64,3,opt,name=container,proto3" json:"container,omitempty"`
+	Container uint64 `protobuf:"fixed64,3,opt,name=container,proto3" json:"container,omitempty"`
+	// Of the running kernel too, but no container can change it. It is 0 where there is none.
+	Unmasked uint64 `protobuf:"fixed64,4,opt,name=unmasked,proto3" json:"unmasked,omitempty"`
+	// Of its disks, or else its make, which outlast a boot and are the same in every container.
+	Hardware      []uint64 `protobuf:"fixed64,5,rep,packed,name=hardware,proto3" json:"hardware,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +398,20 @@ func (x *Host) GetContainer() uint64 {
 		return x.Container
 	}
 	return 0
+}
+
+func (x *Host) GetUnmasked() uint64 {
+	if x != nil {
+		return x.Unmasked
+	}
+	return 0
+}
+
+func (x *Host) GetHardware() []uint64 {
+	if x != nil {
+		return x.Hardware
+	}
+	return nil
 }
 
 type Checkpoint_Computer struct {
@@ -528,12 +596,13 @@ func (x *Checkpoint_File) GetUnauditedStep() uint64 {
 	return 0
 }
 
-// An archive's objection to a stage's state after a step, which puts all since an earlier step in doubt.
+// A finding against a stage's state after a step, which puts all since an earlier step in doubt.
 type Checkpoints_Dispute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	BorneOutStep  uint64                 `protobuf:"varint,3,opt,name=borne_out_step,json=borneOutStep,proto3" json:"borne_out_step,omitempty"`
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Cause         Checkpoints_Dispute_Cause `protobuf:"varint,4,opt,name=cause,proto3,enum=swarmweave.v1.Checkpoints_Dispute_Cause" json:"cause,omitempty"`
+	Stage         uint32                    `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Step          uint64                    `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	BorneOutStep  uint64                    `protobuf:"varint,3,opt,name=borne_out_step,json=borneOutStep,proto3" json:"borne_out_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +635,13 @@ func (x *Checkpoints_Dispute) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Checkpoints_Dispute.ProtoReflect.Descriptor instead.
 func (*Checkpoints_Dispute) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_checkpoint_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Checkpoints_Dispute) GetCause() Checkpoints_Dispute_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Checkpoints_Dispute_CAUSE_UNSPECIFIED
 }
 
 func (x *Checkpoints_Dispute) GetStage() uint32 {
@@ -630,19 +706,27 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"BASIS_ONCE\x10\x06\x12\x12\n" +
 	"\x0eBASIS_ACCEPTED\x10\aJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"1\n" +
 	"\x12CheckpointsRequest\x12\x1b\n" +
-	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"\x86\x02\n" +
+	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"\x90\x03\n" +
 	"\vCheckpoints\x12;\n" +
 	"\vcheckpoints\x18\x01 \x03(\v2\x19.swarmweave.v1.CheckpointR\vcheckpoints\x12\x1e\n" +
 	"\vrun_is_live\x18\x02 \x01(\bR\trunIsLive\x12?\n" +
-	"\bdisputes\x18\xe4\x05 \x03(\v2\".swarmweave.v1.Checkpoints.DisputeR\bdisputes\x1aY\n" +
-	"\aDispute\x12\x14\n" +
+	"\bdisputes\x18\xe4\x05 \x03(\v2\".swarmweave.v1.Checkpoints.DisputeR\bdisputes\x1a\xe2\x01\n" +
+	"\aDispute\x12>\n" +
+	"\x05cause\x18\x04 \x01(\x0e2(.swarmweave.v1.Checkpoints.Dispute.CauseR\x05cause\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12$\n" +
-	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStep\"T\n" +
+	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStep\"G\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13CAUSE_WRONG_WEIGHTS\x10\x01\x12\x0e\n" +
+	"\n" +
+	"CAUSE_HARM\x10\x02\"\x8c\x01\n" +
 	"\x04Host\x12\x16\n" +
 	"\x06kernel\x18\x01 \x01(\x06R\x06kernel\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\x06R\x06system\x12\x1c\n" +
-	"\tcontainer\x18\x03 \x01(\x06R\tcontainerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\tcontainer\x18\x03 \x01(\x06R\tcontainer\x12\x1a\n" +
+	"\bunmasked\x18\x04 \x01(\x06R\bunmasked\x12\x1a\n" +
+	"\bhardware\x18\x05 \x03(\x06R\bhardwareB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_checkpoint_proto_rawDescOnce sync.Once
@@ -656,32 +740,34 @@ func file_swarmweave_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_checkpoint_proto_rawDescData
 }
 
-var file_swarmweave_v1_checkpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_swarmweave_v1_checkpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_swarmweave_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_swarmweave_v1_checkpoint_proto_goTypes = []any{
-	(Checkpoint_Basis)(0),       // 0: swarmweave.v1.Checkpoint.Basis
-	(*Checkpoint)(nil),          // 1: swarmweave.v1.Checkpoint
-	(*CheckpointsRequest)(nil),  // 2: swarmweave.v1.CheckpointsRequest
-	(*Checkpoints)(nil),         // 3: swarmweave.v1.Checkpoints
-	(*Host)(nil),                // 4: swarmweave.v1.Host
-	(*Checkpoint_Computer)(nil), // 5: swarmweave.v1.Checkpoint.Computer
-	(*Checkpoint_File)(nil),     // 6: swarmweave.v1.Checkpoint.File
-	(*Checkpoints_Dispute)(nil), // 7: swarmweave.v1.Checkpoints.Dispute
-	(*Sketch)(nil),              // 8: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0),          // 0: swarmweave.v1.Checkpoint.Basis
+	(Checkpoints_Dispute_Cause)(0), // 1: swarmweave.v1.Checkpoints.Dispute.Cause
+	(*Checkpoint)(nil),             // 2: swarmweave.v1.Checkpoint
+	(*CheckpointsRequest)(nil),     // 3: swarmweave.v1.CheckpointsRequest
+	(*Checkpoints)(nil),            // 4: swarmweave.v1.Checkpoints
+	(*Host)(nil),                   // 5: swarmweave.v1.Host
+	(*Checkpoint_Computer)(nil),    // 6: swarmweave.v1.Checkpoint.Computer
+	(*Checkpoint_File)(nil),        // 7: swarmweave.v1.Checkpoint.File
+	(*Checkpoints_Dispute)(nil),    // 8: swarmweave.v1.Checkpoints.Dispute
+	(*Sketch)(nil),                 // 9: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_checkpoint_proto_depIdxs = []int32{
-	6, // 0: swarmweave.v1.Checkpoint.files:type_name -> swarmweave.v1.Checkpoint.File
-	1, // 1: swarmweave.v1.Checkpoints.checkpoints:type_name -> swarmweave.v1.Checkpoint
-	7, // 2: swarmweave.v1.Checkpoints.disputes:type_name -> swarmweave.v1.Checkpoints.Dispute
-	4, // 3: swarmweave.v1.Checkpoint.Computer.host:type_name -> swarmweave.v1.Host
-	8, // 4: swarmweave.v1.Checkpoint.File.sketch:type_name -> swarmweave.v1.Sketch
+	7, // 0: swarmweave.v1.Checkpoint.files:type_name -> swarmweave.v1.Checkpoint.File
+	2, // 1: swarmweave.v1.Checkpoints.checkpoints:type_name -> swarmweave.v1.Checkpoint
+	8, // 2: swarmweave.v1.Checkpoints.disputes:type_name -> swarmweave.v1.Checkpoints.Dispute
+	5, // 3: swarmweave.v1.Checkpoint.Computer.host:type_name -> swarmweave.v1.Host
+	9, // 4: swarmweave.v1.Checkpoint.File.sketch:type_name -> swarmweave.v1.Sketch
 	0, // 5: swarmweave.v1.Checkpoint.File.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	5, // 6: swarmweave.v1.Checkpoint.File.computed_by:type_name -> swarmweave.v1.Checkpoint.Computer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 6: swarmweave.v1.Checkpoint.File.computed_by:type_name -> swarmweave.v1.Checkpoint.Computer
+	1, // 7: swarmweave.v1.Checkpoints.Dispute.cause:type_name -> swarmweave.v1.Checkpoints.Dispute.Cause
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_checkpoint_proto_init() }
@@ -695,7 +781,7 @@ func file_swarmweave_v1_checkpoint_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_checkpoint_proto_rawDesc), len(file_swarmweave_v1_checkpoint_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,

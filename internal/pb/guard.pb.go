@@ -301,11 +301,13 @@ func (x *Guard) GetHarm() *Harm {
 // The run pauses for it.
 type Harm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It was found in this step. The loss was last low in the good one, and has risen from the one figure to the other.
-	Step     uint64  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
-	GoodStep uint64  `protobuf:"varint,2,opt,name=good_step,json=goodStep,proto3" json:"good_step,omitempty"`
-	From     float32 `protobuf:"fixed32,3,opt,name=from,proto3" json:"from,omitempty"`
-	To       float32 `protobuf:"fixed32,4,opt,name=to,proto3" json:"to,omitempty"`
+	// It was found in this step. Nothing is held against the steps up to the good one.
+	Step     uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	GoodStep uint64 `protobuf:"varint,2,opt,name=good_step,json=goodStep,proto3" json:"good_step,omitempty"`
+	// The loss was last low in this step, or else in the good one, and has risen from the one figure to the other.
+	RisenSince uint64  `protobuf:"varint,1050,opt,name=risen_since,json=risenSince,proto3" json:"risen_since,omitempty"`
+	From       float32 `protobuf:"fixed32,3,opt,name=from,proto3" json:"from,omitempty"`
+	To         float32 `protobuf:"fixed32,4,opt,name=to,proto3" json:"to,omitempty"`
 	// The figures are norms, as the trainers tell no loss.
 	IsOfNorms bool     `protobuf:"varint,5,opt,name=is_of_norms,json=isOfNorms,proto3" json:"is_of_norms,omitempty"`
 	Suspects  []uint64 `protobuf:"fixed64,6,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
@@ -356,6 +358,13 @@ func (x *Harm) GetStep() uint64 {
 func (x *Harm) GetGoodStep() uint64 {
 	if x != nil {
 		return x.GoodStep
+	}
+	return 0
+}
+
+func (x *Harm) GetRisenSince() uint64 {
+	if x != nil {
+		return x.RisenSince
 	}
 	return 0
 }
@@ -1359,10 +1368,12 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\thigh_step\x18\n" +
 	" \x01(\x04R\bhighStep\x12\x14\n" +
 	"\x05rises\x18\v \x01(\rR\x05risesB\x10\n" +
-	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\xee\x01\n" +
+	"\x0e_peak_log_normJ\x06\b\xa7\x03\x10\xa8\x03\"\x90\x02\n" +
 	"\x04Harm\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1b\n" +
-	"\tgood_step\x18\x02 \x01(\x04R\bgoodStep\x12\x12\n" +
+	"\tgood_step\x18\x02 \x01(\x04R\bgoodStep\x12 \n" +
+	"\vrisen_since\x18\x9a\b \x01(\x04R\n" +
+	"risenSince\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x02R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x02R\x02to\x12\x1e\n" +
 	"\vis_of_norms\x18\x05 \x01(\bR\tisOfNorms\x12\x1a\n" +

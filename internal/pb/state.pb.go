@@ -856,7 +856,9 @@ type Footing struct {
 	// It has run without a script, and none has begun since. So the organiser has taken the volunteers' word so far.
 	OnlyStored bool `protobuf:"varint,744,opt,name=only_stored,json=onlyStored,proto3" json:"only_stored,omitempty"`
 	// Where it found that of audited true.
-	AuditedOn     *Host `protobuf:"bytes,745,opt,name=audited_on,json=auditedOn,proto3" json:"audited_on,omitempty"`
+	AuditedOn *Host `protobuf:"bytes,745,opt,name=audited_on,json=auditedOn,proto3" json:"audited_on,omitempty"`
+	// The first step that it has found to be computed on wrong weights, if no record says so and the organiser does not trust it, or 0.
+	AstrayStep    uint64 `protobuf:"varint,1050,opt,name=astray_step,json=astrayStep,proto3" json:"astray_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *Footing) GetAuditedOn() *Host {
 		return x.AuditedOn
 	}
 	return nil
+}
+
+func (x *Footing) GetAstrayStep() uint64 {
+	if x != nil {
+		return x.AstrayStep
+	}
+	return 0
 }
 
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
@@ -1811,7 +1820,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
 	"\x03own\x18\x05 \x01(\bR\x03own\x12&\n" +
-	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xe7\x02\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\x89\x03\n" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
@@ -1824,7 +1833,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vonly_stored\x18\xe8\x05 \x01(\bR\n" +
 	"onlyStored\x123\n" +
 	"\n" +
-	"audited_on\x18\xe9\x05 \x01(\v2\x13.swarmweave.v1.HostR\tauditedOn\"\xbc\n" +
+	"audited_on\x18\xe9\x05 \x01(\v2\x13.swarmweave.v1.HostR\tauditedOn\x12 \n" +
+	"\vastray_step\x18\x9a\b \x01(\x04R\n" +
+	"astrayStep\"\xbc\n" +
 	"\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +

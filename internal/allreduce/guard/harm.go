@@ -43,8 +43,9 @@ func (s *Step) noteHarm(next *pb.Guard, peers []Peer, records []*pb.Guard_Record
 	if !hasRisen || t.Rises < tellingRises || isATrade(peers, records, value) || (isOfNorms && t.High < wildFactor*t.Low) {
 		return
 	}
-	if suspects, dominant := s.harmful(peers, records, outcome); suspects != nil || dominant != nil {
-		next.Harm = &pb.Harm{Step: s.number, GoodStep: t.LowStep, From: t.Low, To: t.High, IsOfNorms: isOfNorms, Suspects: suspects, Dominant: dominant}
+	harm := &pb.Harm{Step: s.number, GoodStep: t.LowStep, RisenSince: t.LowStep, From: t.Low, To: t.High, IsOfNorms: isOfNorms}
+	if s.blame(harm, peers, records, outcome); harm.Suspects != nil || harm.Dominant != nil {
+		next.Harm = harm
 		t.Rises = 0 // if the organiser resumes, it takes as many again
 	}
 }
@@ -143,18 +144,24 @@ func noteSway(peers []Peer, records []*pb.Guard_Record, w weighing) {
 	}
 }
 
-// harmful lists the suspects whose work may raise a loss, and the other members that outweigh all the rest of their stages.
+// blame lists the suspects whose work may raise a loss, and the other members that outweigh all the rest of their stages.
+// It puts the last good step before the first that is held against a suspect, as a loss may still fall for a while.
 // Zeros cannot raise it, and a false weight on a true gradient only adds noise.
-func (s *Step) harmful(peers []Peer, records []*pb.Guard_Record, outcome Outcome) (suspects, dominant []uint64) {
+func (s *Step) blame(harm *pb.Harm, peers []Peer, records []*pb.Guard_Record, outcome Outcome) {
 	add := func(record *pb.Guard_Record) {
-		offence, _ := Suspicion(record)
+		offence, since := Suspicion(record)
 		isHarmless := slices.Contains([]pb.Offence{pb.Offence_OFFENCE_UNSPECIFIED, pb.Offence_OFFENCE_ZEROS, pb.Offence_OFFENCE_WEIGHT}, offence)
 		switch {
 		case outcome.Revoked[record.Id]:
 		case !isHarmless:
-			suspects = append(suspects, record.Id)
+			harm.Suspects = append(harm.Suspects, record.Id)
+			for _, first := range []uint64{since, record.EvidenceStep, record.OddSinceStep} {
+				if first > 0 {
+					harm.GoodStep = min(harm.GoodStep, first-1)
+				}
+			}
 		case record.Sway > 0.5:
-			dominant = append(dominant, record.Id)
+			harm.Dominant = append(harm.Dominant, record.Id)
 		}
 	}
 	for seat, record := range records {
@@ -169,5 +176,4 @@ func (s *Step) harmful(peers []Peer, records []*pb.Guard_Record, outcome Outcome
 			}
 		}
 	}
-	return suspects, dominant
 }

@@ -54,8 +54,11 @@ func TestALossThatKeepsRisingBesideASuspectIsHarm(t *testing.T) {
 		"a loss that stays the same": {-1, flat},
 	} {
 		harms := withFault(t, c.factor).learn(turn+20, c.own, rising)
-		if len(harms) != 1 || !slices.Equal(harms[0].Suspects, []uint64{1}) || harms[0].GoodStep < turn-4 || harms[0].GoodStep > turn+4 {
-			t.Errorf("%s: it finds %v", name, harms)
+		if len(harms) != 1 || !slices.Equal(harms[0].Suspects, []uint64{1}) || harms[0].RisenSince < turn-4 || harms[0].RisenSince > turn+4 {
+			t.Fatalf("%s: it finds %v", name, harms)
+		}
+		if harms[0].GoodStep != 0 {
+			t.Errorf("%s: a rewind to step %d would keep steps of a peer that was faulty from the first", name, harms[0].GoodStep)
 		}
 	}
 }

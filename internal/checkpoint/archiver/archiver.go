@@ -201,8 +201,12 @@ func (a *Archive) Report(now time.Time) *pb.ArchiveReport {
 		report.Stages = append(report.Stages, standing)
 	}
 	for _, m := range a.models(a.advised()) {
-		if m.isWhole && !a.isInDoubt(m) {
-			report.ExportStep, report.ExportedUpTo = &m.step, math.MaxUint64
+		switch {
+		case !m.isWhole:
+		case a.isInDoubt(m):
+			report.DoubtedStep = m.step
+		default:
+			report.ExportStep, report.ExportedUpTo, report.DoubtedStep = &m.step, math.MaxUint64, 0
 		}
 	}
 	for _, s := range a.advised() {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -33,14 +34,14 @@ func (s *Stage) isObjected(step uint64) bool {
 // isInDoubt reports whether only the organiser's word would have a model exported.
 func (a *Archive) isInDoubt(m *model) bool {
 	return slices.ContainsFunc(m.files, func(item *shelf.Item) bool {
-		s := a.stages[item.Stage]
-		return s.isObjected(m.step) || s.Replica.LacksAudit(m.step) || a.lacksSecond(item)
-	})
-}
-
-func (a *Archive) lacksSecond(item *shelf.Item) bool {
-	return a.isProduction && !slices.ContainsFunc(a.records, func(record *pb.Checkpoint) bool {
-		return !checkpoint.RestsOnOneMachine(a.stages[item.Stage].Replica.Footing(), item.Snapshot, checkpoint.FileOf(record, item.Snapshot))
+		s, named := a.stages[item.Stage], (*pb.Checkpoint_File)(nil)
+		for _, record := range a.records {
+			named = cmp.Or(named, checkpoint.FileOf(record, item.Snapshot))
+		}
+		return checkpoint.Evidence{
+			File: item.Snapshot, Named: named, Footing: s.Replica.Footing(),
+			IsObjected: s.isObjected(m.step), LacksAudit: s.Replica.LacksAudit(m.step), IsProduction: a.isProduction,
+		}.Doubt() != ""
 	})
 }
 

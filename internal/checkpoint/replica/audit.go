@@ -62,7 +62,7 @@ func (r *Replica) noteAudit(c *Comparison, verdict *pb.Verdict) {
 	recurs := slices.ContainsFunc(a.unlike, func(own *pb.Snapshot) bool { return own.Step != step || checkpoint.Same(own, c.Own.Snapshot) })
 	switch {
 	case verdict.Agrees:
-		r.trust(c.Theirs) // if it is stranded, it can replay from that
+		r.trust(c.Theirs, c.Own) // if it is stranded, it can replay from that
 		a.auditedUpTo, a.unlike = step, nil
 		if step > a.objectedIn {
 			a.objection = nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -26,6 +27,24 @@ func TestAnObjectionReachesBackToTheLastStepThatWasBorneOut(t *testing.T) {
 	r.nameAs(48, trueWeights(48)+1e4)
 	if r.catchUp(); r.standing().Objection.GetBorneOutStep() != 16 || !r.LacksAudit(48) || r.LacksAudit(16) {
 		t.Errorf("it reports %v, on the footing %v", r.standing(), r.footing)
+	}
+}
+
+func TestAnAuditThatAgreesStillNotesAStepOnWrongWeights(t *testing.T) {
+	r := auditing(t)
+	r.commit(40)
+	r.ledger[25].Sketch = sketchOf(2 * trueWeights(24))
+	lone := r.name(32)
+	lone.Basis, lone.Settled = pb.Checkpoint_BASIS_SINGLE, false
+	r.advise()
+	r.catchUp()
+	if r.wait(time.Second); r.LacksAudit(32) || r.Footing().GetAstrayStep() != 25 {
+		t.Errorf("its footing is %v", r.footing)
+	}
+	r.mandate.TrustedStep = 25
+	r.restartArchive()
+	if r.catchUp(); r.Footing().GetAstrayStep() != 0 {
+		t.Errorf("trusting that step, its footing is %v", r.footing)
 	}
 }
 

@@ -46,12 +46,16 @@ func (r *Replica) refoot(change func(*pb.Footing)) error {
 	last := cmp.Or(f.Footing, &pb.Footing{})
 	next := pb.ShallowCopy(last)
 	next.UnauditedStep, next.MissedStep = r.ifPresent(next.UnauditedStep), r.ifPresent(next.MissedStep)
+	next.AstrayStep = r.ifPresent(next.AstrayStep)
 	change(next)
 	next.Begun = next.Begun && f.mandate.HasScript
 	next.Promised = next.Begun || f.mandate.HasScript && !f.mandate.IsRefused
 	next.OnlyStored = !f.mandate.HasScript || next.OnlyStored && !next.Begun
 	if next.MissedStep <= f.mandate.TrustedStep {
 		next.MissedStep = 0
+	}
+	if next.AstrayStep <= f.mandate.TrustedStep {
+		next.AstrayStep = 0
 	}
 	if proto.Equal(next, last) {
 		return nil
@@ -104,8 +108,11 @@ func (r *Replica) trusts(w way) bool {
 }
 
 // trust notes a checkpoint that the archive has found like its own state. If that fails, it has fewer to replay from, or to export.
-func (r *Replica) trust(file *shelf.Item) {
+func (r *Replica) trust(file, own *shelf.Item) {
 	_ = r.refoot(func(next *pb.Footing) {
+		if file.Named.GetSketch().GetAstrayStep() == 0 { // a lone member's record never has that mark, so no pause tells of it
+			next.AstrayStep = cmp.Or(next.AstrayStep, own.Save.GetSketch().GetAstrayStep())
+		}
 		next.Audited, next.AuditedOn = file.Snapshot, r.footing.mandate.Host
 		if !isSound(file.Named) { // no replay begins with it
 			return

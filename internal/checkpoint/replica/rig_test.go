@@ -256,7 +256,7 @@ func (r *rig) note(format string, args ...any) { r.did = append(r.did, fmt.Sprin
 
 func (r *rig) save() {
 	r.note("save %d", r.at.Step)
-	r.AddSaved(r.Saving(r.at.Step), r.disk.Hold(filled(r.at.Step, r.weights, stateBytes)), sketchOf(r.weights))
+	r.AddSaved(r.Saving(r.at.Step), r.disk.Hold(filled(r.at.Step, r.weights, stateBytes)), r.Marked(r.at.Step, sketchOf(r.weights)))
 }
 
 // step does one leg, and reports whether the trainer is current.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/placement"
@@ -75,7 +76,7 @@ func (v *volunteer) answer(now time.Time) survey.Answer {
 
 func (v *volunteer) surveyed(now time.Time, hazard float64) survey.Peer {
 	peer := survey.Peer{
-		ID: v.id, Hello: v.hello, Report: v.last, Stage: -1, Computer: v.last.GetHost().GetKernel(), Hazard: hazard, Landmarks: v.landmarks, RoundTrips: v.roundTrip,
+		ID: v.id, Hello: v.hello, Report: v.last, Stage: -1, Computer: computer.Of(0, v.last.GetHost()), Hazard: hazard, Landmarks: v.landmarks, RoundTrips: v.roundTrip,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Weightless: v.weightless || v.onlyAggregates(),
 		OffWork: v.sitsOut.offWork, Silent: v.silence(now) != nil, Measured: v.measured,
 	}

@@ -135,7 +135,7 @@ func (a *Archives) Glance(now time.Time) (all []*pb.ArchiveGlance_Archive) {
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{
 			Id: id, Reachable: h.Address != "", Silent: !h.answers(now, SilentAfter), Trouble: h.Archive.Trouble,
-			ExportStep: h.Archive.ExportStep, ExportedUpTo: h.Archive.ExportedUpTo, Exports: h.Archive.Exports,
+			ExportStep: h.Archive.ExportStep, ExportedUpTo: h.Archive.ExportedUpTo, DoubtedStep: h.Archive.DoubtedStep, Exports: h.Archive.Exports,
 		}
 		for stage, standing := range h.Archive.Stages {
 			if step, has := registrar.Reach(standing, uint32(stage)); has {

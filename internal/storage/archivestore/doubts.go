@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -14,12 +15,9 @@ import (
 const (
 	wasGivenUp     = "its step was given up, or lost in a restore"
 	wasUnconfirmed = "an older release archived it, and had found nothing to bear it out"
-	wasObjected    = "the archive's own script has computed other weights than the volunteers did"
-	wasAlone       = "only one machine has computed it, and a production run needs two (have one more volunteer, or the archive's script beside a volunteer, " +
-		"replay that step, and keep the archive running until `swarmweave status` names it)"
 )
 
-// IsUnaudited reports whether a state, which may be nil, has failed an audit or lacks one that was promised.
+// IsUnaudited reports whether a state, which may be nil, is of the run's history, and in doubt.
 func (s *State) IsUnaudited() bool {
 	return s != nil && s.Doubt != "" && s.Doubt != wasGivenUp && s.Doubt != wasUnconfirmed
 }
@@ -27,40 +25,33 @@ func (s *State) IsUnaudited() bool {
 // IsGivenUp reports whether a state was set aside as lost, or a receipt has given its step up.
 func (s *State) IsGivenUp() bool { return s.Doubt == wasGivenUp }
 
-// AstrayStep is the first step behind it that two machines have found to be computed on wrong weights, or 0.
-func (s *State) AstrayStep() uint64 { return s.named.GetSketch().GetAstrayStep() }
-
-// doubtUnaudited takes states of which the newest is first.
-func (s Store) doubtUnaudited(states []*State) {
+// doubt takes states of which the newest is first.
+func (s Store) doubt(states []*State, objections []*pb.Snapshot, choice Choice) {
 	borneOut, isProduction, hasComputed := map[uint32]uint64{}, s.IsProduction(), s.computedStages()
 	for _, state := range states {
-		at := state.Snapshot
-		footing, err := s.Footing(at.Stage)
-		footing.Promised = footing.Promised || !footing.OnlyStored && hasComputed[at.Stage] // an older release noted no promise
-		if state.Doubt == wasObjected && checkpoint.Same(at, footing.Audited) {             // a mended script has borne it out
-			state.Doubt = ""
-		}
 		if state.Doubt != "" {
 			continue
 		}
-		if state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED || checkpoint.BearsOut(footing, at, state.Basis, state.UnauditedStep) {
+		at := state.Snapshot
+		footing, err := s.Footing(at.Stage)
+		footing.Promised = footing.Promised || !footing.OnlyStored && hasComputed[at.Stage] // an older release noted no promise
+		isObjected := slices.ContainsFunc(objections, func(to *pb.Snapshot) bool { return checkpoint.Same(to, at) })
+		isBorneOut := state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED || checkpoint.BearsOut(footing, at, state.Basis, state.UnauditedStep)
+		if isBorneOut && (!isObjected || checkpoint.Same(at, footing.Audited)) {
 			borneOut[at.Stage] = max(borneOut[at.Stage], at.Step)
 		}
 		if checkpoint.Same(at, footing.Trusted) || checkpoint.Same(at, footing.Audited) {
 			state.UnauditedStep = cmp.Or(state.UnauditedStep, footing.UnauditedStep)
 		}
-		switch missed := footing.MissedStep; {
-		case err != nil && (state.Basis != pb.Checkpoint_BASIS_ARCHIVE || state.UnauditedStep > 0):
+		state.Doubt = checkpoint.Evidence{
+			File: at, Disputes: choice.Disputes, Rollbacks: choice.rollbacks(at.Stage), Named: state.named, Footing: footing,
+			IsObjected: isObjected, LacksAudit: checkpoint.LacksAudit(footing, at.Step, borneOut[at.Stage]), IsProduction: isProduction,
+		}.Doubt()
+		if err != nil && !isObjected && (state.Basis != pb.Checkpoint_BASIS_ARCHIVE || state.UnauditedStep > 0) {
 			state.Doubt = fmt.Sprintf("the archive cannot read whether it has audited it (%v)", err)
-		case isProduction && checkpoint.RestsOnOneMachine(footing, at, state.named):
-			state.Doubt = wasAlone
-		case !checkpoint.LacksAudit(footing, at.Step, borneOut[at.Stage]):
-		case missed > 0:
-			state.Doubt = fmt.Sprintf("the archive could not audit the steps up to %d (if you trust the volunteers for those, start it with --trust-step %[1]d)", missed)
-		default:
-			state.Doubt = "the archive's script has yet to bear it out (keep the archive running until `swarmweave status` names that step)"
 		}
 	}
+	slices.SortStableFunc(states, newestAndBestFirst)
 }
 
 // computedStages are those of which a script has run here, and has left a save.

@@ -73,13 +73,20 @@ type Choice struct {
 	Latest bool
 	// Last has the stages' last receipts, as far as they are known.
 	Last []*pb.Receipt
+	// Disputes are the ledger's, likewise.
+	Disputes []*pb.Checkpoints_Dispute
 	// Lost has states that are not of the ledger's history, so that their damage does not matter.
 	Lost []*pb.Snapshot
 }
 
 // IsGivenUp reports whether the last receipts say so of a state's step.
-func (c Choice) IsGivenUp(at *pb.Snapshot) bool {
-	return int(at.Stage) < len(c.Last) && checkpoint.Rollbacks(c.Last[at.Stage].GetRollbacks()).Undid(at.Step)
+func (c Choice) IsGivenUp(at *pb.Snapshot) bool { return c.rollbacks(at.Stage).Undid(at.Step) }
+
+func (c Choice) rollbacks(stage uint32) checkpoint.Rollbacks {
+	if int(stage) >= len(c.Last) {
+		return nil
+	}
+	return c.Last[stage].GetRollbacks()
 }
 
 // Choose returns the newest model of the choice whose files all have their digests. It only reads.
@@ -146,7 +153,7 @@ func (s Store) states(records []*pb.Checkpoint, choice Choice) (all []*State, _ 
 		}
 		folder.ReadOnly = true
 		for _, file := range folder.Files() {
-			state := stateOf(file, records, objections)
+			state := stateOf(file, records)
 			if state == nil {
 				file.Close()
 				continue
@@ -157,9 +164,13 @@ func (s Store) states(records []*pb.Checkpoint, choice Choice) (all []*State, _ 
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *State) int { return cmp.Or(cmp.Compare(b.step(), a.step()), cmp.Compare(a.rank(), b.rank())) })
-	s.doubtUnaudited(all)
+	slices.SortStableFunc(all, newestAndBestFirst)
+	s.doubt(all, objections, choice)
 	return all, nil
+}
+
+func newestAndBestFirst(a, b *State) int {
+	return cmp.Or(cmp.Compare(b.step(), a.step()), cmp.Compare(a.rank(), b.rank()))
 }
 
 func (s *State) rank() int {
@@ -173,7 +184,7 @@ func (s *State) rank() int {
 }
 
 // stateOf is nil for a file that nothing names. First weights are no model.
-func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []*pb.Snapshot) *State {
+func stateOf(file *checkpointstore.File, records []*pb.Checkpoint) *State {
 	at, state := file.Snapshot, &State{File: file}
 	for _, record := range records {
 		for _, named := range record.Files {
@@ -183,14 +194,11 @@ func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []
 			}
 		}
 	}
-	isObjected := func(to *pb.Snapshot) bool { return checkpoint.Same(to, at) }
 	switch isNamed := state.Basis != pb.Checkpoint_BASIS_UNSPECIFIED; {
 	case at.Step == 0, !isNamed && file.Origin < checkpointstore.Inherited:
 		return nil
 	case !isNamed && file.Origin == checkpointstore.Unconfirmed:
 		state.Doubt = wasUnconfirmed
-	case slices.ContainsFunc(objections, isObjected):
-		state.Doubt = wasObjected
 	}
 	return state
 }
@@ -250,7 +258,7 @@ var plainName = regexp.MustCompile(`-history-[0-9a-f]+-\d+$`)
 // isUnbegun is true of a file that the first release had yet to fetch, which it left empty until then.
 func isUnbegun(file *checkpointstore.File, records []*pb.Checkpoint) bool {
 	info, err := os.Stat(file.Name())
-	state := stateOf(file, records, nil)
+	state := stateOf(file, records)
 	return err == nil && info.Size() == 0 && plainName.MatchString(file.Name()) && (state == nil || state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED)
 }
 

@@ -94,11 +94,15 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 		t.Errorf("a newcomer is given the states of steps %v", ben.loaded)
 	}
 	s.finish(ben, cyd)
-	s.awaitExportable()
-	if printed := s.wantExport(s.step); !strings.Contains(printed, "step 2 was computed on wrong weights") {
+	s.awaitStatus("found that step 2 was computed on wrong weights")
+	s.awaitStatus("An export needs your word")
+	testkit.Eventually(t, "their file in the archive", func() bool {
+		return s.command("export", "--dir=archive", "--step=130", t.TempDir()).Run() == nil
+	})
+	s.wantRefusal("wrong weights", "export", "--dir=archive", "model")
+	if printed := s.wantExport(s.step, "--step=130"); !strings.Contains(printed, "computed on wrong weights") {
 		t.Errorf("export says only: %s", printed)
 	}
-	s.awaitStatus("found that step 2 was computed on wrong weights")
 	s.say("rewind", "--dir=run", "--to=1", "--yes")
 	s.say("resume", "--dir=run")
 	s.step++

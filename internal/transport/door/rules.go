@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -40,6 +41,7 @@ var rules = map[protoreflect.FullName]rule{
 	"SeatAccount.contributions":  {most: 256},
 	"HandIn.contributions":       {most: 256},
 	"SeatAccount.rejected":       {most: 256},
+	"Host.hardware":              {most: computer.MostParts},
 	"Report.sought":              {most: 64},
 	"Report.landmarks_us":        {most: 64},
 	"Standing.saved":             {most: 256},
