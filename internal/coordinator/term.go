@@ -208,7 +208,7 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 			if report.Archive != nil {
 				c.enlist(t, s.id)
 			}
-			report.Host = computer.SeenFrom(c.computer, report.Host, controls.Level(c.told) < wire.Level11)
+			report.Host = computer.SeenFrom(c.computer, report.Host, c.told.GetLeastLevel() < wire.Level11)
 			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Person: s.person, Report: report}
 		}
 		t.conductor.Hear(now, arrivals...)
