@@ -56,10 +56,11 @@ while True:
 """
 
 
-def make_wheel(folder, name, version):
+def make_wheel(folder, name, version, is_empty=False):
     with zipfile.ZipFile(folder / f"{name}-{version}-py3-none-any.whl", "w") as wheel:
         info = f"{name}-{version}.dist-info"
-        wheel.writestr(f"{name}.py", f"version = {version!r}")
+        if not is_empty:
+            wheel.writestr(f"{name}.py", f"version = {version!r}")
         wheel.writestr(f"{info}/METADATA", f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n")
         wheel.writestr(f"{info}/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n")
         wheel.writestr(f"{info}/RECORD", "")

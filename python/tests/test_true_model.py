@@ -1,7 +1,6 @@
 """The model that a run begins with is the one that was named, and an export is the one that was trained."""
 
 import contextlib
-import hashlib
 import http.server
 import json
 import os
@@ -179,24 +178,9 @@ def test_only_a_hub_that_says_so_has_no_generation_config(tmp_path, status, endi
 
 
 def test_a_volunteer_needs_no_hub(tmp_path):
-    class Hub(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            file = tmp_path / "model" / self.path.rpartition("/")[2]
-            about = [] if "/tree/" in self.path else {"id": "ada/gated", "sha": "c" * 40}
-            body = file.read_bytes() if file.is_file() else json.dumps(about).encode()
-            self.send_response(200 if file.is_file() or "/api/models/" in self.path else 404)
-            self.send_header("Content-Length", len(body))
-            self.send_header("ETag", hashlib.sha1(body).hexdigest())
-            self.send_header("X-Repo-Commit", "c" * 40)
-            self.send_header("X-Error-Code", "" if file.is_file() else "EntryNotFound")
-            self.end_headers()
-            self.wfile.write(body * (self.command == "GET"))
-
-        do_HEAD = do_GET
-
     wanted = job_of(tmp_path, small("llama"), pretrained=False)
     (file := tmp_path / "train.toml").write_text(file.read_text().replace('"model"', '"ada/gated"'))
-    with serving.Server(Hub) as server:
+    with serving.Server(partial(serving.Hub, directory=tmp_path / "model")) as server:
         env = {name: value for name, value in os.environ.items() if not re.search("^HF_|_proxy$", name, re.I)}
         env |= {"HF_ENDPOINT": server.url, "HF_HOME": str(tmp_path / "cache")}
         flags = [f"--dir={tmp_path}/run", "--address=127.0.0.1:7300"]

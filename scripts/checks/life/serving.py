@@ -1,6 +1,8 @@
 """Serves a folder on loopback, with the range requests that any web server or bucket answers."""
 
+import hashlib
 import http.server
+import json
 import re
 import threading
 from collections.abc import Callable
@@ -41,3 +43,23 @@ class Ranges(http.server.SimpleHTTPRequestHandler):
 
     def log_message(self, format: str, *args: Any) -> None:
         pass
+
+
+class Hub(Ranges):
+    """Stands in for Hugging Face. Its folder is the model of every name, at one commit."""
+
+    COMMIT = "c" * 40
+
+    def do_GET(self) -> None:
+        file = Path(self.directory) / self.path.rpartition("/")[2]
+        about = [] if "/tree/" in self.path else {"id": "/".join(self.path.split("/")[3:5]), "sha": self.COMMIT}
+        body = file.read_bytes() if file.is_file() else json.dumps(about).encode()
+        self.send_response(200 if file.is_file() or "/api/models/" in self.path else 404)
+        self.send_header("Content-Length", str(len(body)))
+        self.send_header("ETag", hashlib.sha1(body).hexdigest())
+        self.send_header("X-Repo-Commit", self.COMMIT)
+        self.send_header("X-Error-Code", "" if file.is_file() else "EntryNotFound")
+        self.end_headers()
+        self.wfile.write(body * (self.command == "GET"))
+
+    do_HEAD = do_GET
