@@ -21,6 +21,20 @@ func TestOnePersonsKeysSetNoStandard(t *testing.T) {
 	}
 }
 
+func TestAWildGradientBesideOnePersonsMachinesDoesNotBecomeTheUsualOne(t *testing.T) {
+	s := newStage(t, slices.Repeat([]float64{8}, 5)...)
+	for _, v := range s.volunteers {
+		v.person = 7
+	}
+	s.volunteers[4].person, s.volunteers[4].gradient = 8, times(100)
+	s.round()
+	for step := 2; step <= 20 && len(s.last.Suspensions) == 0; step++ {
+		if s.round(); s.used[4] > 0 || slices.Contains(s.used[:4], 0) {
+			t.Fatalf("in step %d the weights are %v", step, s.used)
+		}
+	}
+}
+
 func TestOnePersonsNeighboursFrameNobodyElse(t *testing.T) {
 	for sender, suspensions := range map[uint64]int{0: 0, 5: 0, 7: 1} {
 		g := settled()

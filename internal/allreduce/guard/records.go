@@ -50,7 +50,7 @@ type Measure struct {
 func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	w, agreed := s.weigh(peers), agreements(peers)
 	next, measures := &pb.Guard{}, make([]Measure, len(peers))
-	next.Gradients, next.Weight = w.standardAfter(s.last, peers)
+	next.Gradients, next.Weight = w.standardAfter(s.last, s.founders(peers))
 	next.Outliers, next.PerMicrobatch = w.outliersAfter(s.last), cmp.Or(float32(w.perMicrobatch), s.last.GetPerMicrobatch())
 	next.PeakLogNorm = w.peakAfter(s.last)
 	offences, causes := s.offences(peers, w, outcome, next)

@@ -69,7 +69,27 @@ func (f finding) alarm() pb.Offence {
 	return f.offence
 }
 
+// founders lets each key speak for itself while nothing is usual yet, if two persons have all. No step before would break their
+// tie, and the larger size would become the usual one.
+func (s *Step) founders(peers []Peer) []Peer {
+	if s.last.GetWeight() > 0 {
+		return peers
+	}
+	var persons []uint64
+	keys := slices.Clone(peers)
+	for seat, p := range peers {
+		if keys[seat].Person = 0; p.contributes() {
+			persons = append(persons, p.Person)
+		}
+	}
+	if voice.Count(persons...) != 2 {
+		return peers
+	}
+	return keys
+}
+
 func (s *Step) weigh(peers []Peer) weighing {
+	peers = s.founders(peers)
 	w := weighing{members: make([]finding, len(peers))}
 	var weights, energies voice.Words
 	for seat, p := range peers {
