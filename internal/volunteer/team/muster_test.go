@@ -163,6 +163,16 @@ func TestALostMicrobatchIsNoneThatItsTrainerHasFinished(t *testing.T) {
 	}
 }
 
+func TestTheGradientThatFollowsOneForAnotherOutputGoesToTheSameTrainerAndCountsOnce(t *testing.T) {
+	f := newForeman([]*call{{line: &line{}}, {line: &line{}}})
+	holder := f.assign("forward", &trainer.Task{}).worker
+	f.note(f.assign("backward", &trainer.Task{}), answer{Answer: trainer.Answer{OtherOutput: true}})
+	second := f.assign("backward", &trainer.Task{})
+	if f.note(second, answer{}); second.worker != holder || f.workers[0].finished+f.workers[1].finished != 1 {
+		t.Errorf("it goes to the holder: %v. They have finished %d and %d", second.worker == holder, f.workers[0].finished, f.workers[1].finished)
+	}
+}
+
 func TestOneTrainersNeedlessCatchUpCostsTheOthersNothing(t *testing.T) {
 	m := newMuster(2)
 	asks(t, m, 0, on(3, "catch_up", 0), "")

@@ -64,7 +64,7 @@ func (f *foreman) assign(event string, task *trainer.Task) given {
 		w.passes++
 	}
 	task.Forget, w.forget = w.forget, nil
-	return given{worker: w, counts: event == trainer.EventBackward && !task.Repeat}
+	return given{worker: w, microbatch: task.Microbatch, counts: event == trainer.EventBackward && !task.Repeat}
 }
 
 // loadS is how long a trainer will have worked in this step, with one more pass.
@@ -77,7 +77,9 @@ func (f *foreman) note(task given, a answer) trainer.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := task.worker
-	if task.counts && !a.Lost && !a.BadInput && !a.Refused {
+	if a.OtherOutput { // it still has the graph, and another gradient follows
+		f.holders[task.microbatch], w.passes = w, w.passes+1
+	} else if task.counts && !a.Lost && !a.BadInput && !a.Refused {
 		w.finished++
 	}
 	if f.lastS = a.TookS; f.lastS <= 0 {
@@ -120,9 +122,10 @@ func (f *foreman) beat(peer upstream, done <-chan struct{}) {
 const queuedPasses = 4
 
 type given struct {
-	worker *worker
-	at     time.Time
-	counts bool // as finished, unless it is lost
+	worker     *worker
+	microbatch uint64
+	at         time.Time
+	counts     bool // as finished, unless it is lost
 }
 
 func hasTasks(r trainer.Request) bool { return r.Op == trainer.OpPipeline || r.Op == trainer.OpTrial }
