@@ -51,6 +51,8 @@ type Census struct {
 	// Stages has the peers of the newest plan. Others are the rest that are connected.
 	Stages map[int][]Speaker
 	Others []Speaker
+	// Holders has the members of each stage's last step. A plan may lack them, or have many more who are still to get their state.
+	Holders [][]Speaker
 }
 
 func (c Census) all() []Speaker {
@@ -86,7 +88,7 @@ func (c Census) Raise(latest *pb.Controls) (_ Change, isDue bool) {
 		_, laggards := c.Laggards()
 		return Change{Level: next}, len(laggards) == 0
 	}
-	for _, peers := range c.Stages {
+	for _, peers := range slices.AppendSeq(slices.Clone(c.Holders), maps.Values(c.Stages)) {
 		if laggardsIn*len(c.lagging(peers)) > len(peers) {
 			return Change{}, false
 		}

@@ -37,3 +37,13 @@ func TestTheLevelRisesOnlyOnceTheLastLaggardsHaveLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLevelWaitsForThoseWhoHaveTheWeights(t *testing.T) {
+	upgraded := Speaker{"new", 11}
+	for holder, want := range map[Speaker]bool{{"old", 10}: false, {"away", 0}: false, upgraded: true} {
+		census := Census{Level: 10, Stages: map[int][]Speaker{0: slices.Repeat([]Speaker{upgraded}, 20)}, Holders: [][]Speaker{{holder}}}
+		if _, isDue := census.Raise(nil); isDue != want {
+			t.Errorf("beside the holder %v, a raise is due: %v", holder, isDue)
+		}
+	}
+}
