@@ -12,6 +12,8 @@ type Receipt struct {
 	ResultBits int `json:"result_bits,omitempty"`
 	// ResultRate is the exact figure, of which ResultBits is rounded up. It is 0 if nothing was lost, and in results of whole bits.
 	ResultRate float64 `json:"result_rate,omitempty"`
+	// Exact are the recipe's extra values, which no coding has touched, and no norm counts. Steps before protocol 11 have none.
+	Exact *Span `json:"exact,omitempty"`
 	// Count is how many members the average has, and Weight their total.
 	Count  int     `json:"count"`
 	Weight float64 `json:"weight"`
@@ -150,4 +152,10 @@ type Plan struct {
 	Idled []string `json:"idled,omitempty"`
 	// StageFirstSteps are there if the plan's seats begin before FirstStep in a stage that is far behind.
 	StageFirstSteps []uint64 `json:"stage_first_steps,omitempty"`
+}
+
+// A Span is the values of a vector from one index up to, but without, another.
+type Span struct {
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
 }

@@ -37,6 +37,9 @@ type labSimCommand struct {
 	// Off by default, as it would change what each seed tells. Turn it on after a change to the guard. There is no gain to measure
 	// (journal/370-stricter-judges.md).
 	Guard bool `help:"Give each training story vectors like gradients, and turn the guard on."`
+	// Off by default, as it would change what each seed tells. Turn it on after a change to codings or norms. There is no gain to
+	// measure (journal/1030-what-must-be-exact.md).
+	Extras bool `help:"Give each recipe extra values, which must travel exactly and count in no norm."`
 	// Both are off by default, so that a sweep tries both terms. Turn one on to try it alone. There is no gain to measure (journal/550-two-machines.md).
 	Production bool   `xor:"terms" help:"Put every run into production, where nothing may rest on one machine. By default a third are."`
 	Trial      bool   `xor:"terms" help:"Make every run a trial."`
@@ -71,6 +74,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		}
 		if c.Guard {
 			c.Story[i] = c.Story[i].WithGuard()
+		}
+		if c.Extras {
+			c.Story[i] = c.Story[i].WithExtras()
 		}
 		if c.Production {
 			c.Story[i] = c.Story[i].InProduction()

@@ -136,10 +136,10 @@ const (
 // PartCoder is how a seat's part of a chunk is coded.
 func (s *Schedule) PartCoder(seat, chunk int) quantize.Coding {
 	if s.ResultBits == 0 {
-		return quantize.Plain
+		return ResultCoder(s)
 	}
 	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofPart, s.Seats[seat].Id)
-	return quantize.Coding{Bits: s.Codings[seat].At(s.TurnOf(chunk)), Rotation: rotation}
+	return quantize.Coding{Bits: s.Codings[seat].At(s.TurnOf(chunk)), Rotation: rotation, Exact: s.Layout.Exact}
 }
 
 // MeanCoder is how a group's mean is coded: as the result, unless the members are in several groups.
@@ -148,7 +148,8 @@ func (s *Schedule) MeanCoder(group int) quantize.Coding {
 	if !s.linked || s.ResultBits == 0 {
 		return ResultCoder(s)
 	}
-	return quantize.Coding{Bits: BitsOfMeans(s.Layout.Bits), Rotation: quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))}
+	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))
+	return quantize.Coding{Bits: BitsOfMeans(s.Layout.Bits), Rotation: rotation, Exact: s.Layout.Exact}
 }
 
 // BitsOfMeans is the precision of several groups' means, for that of their result.
@@ -164,12 +165,30 @@ type Coded interface {
 	GetStep() uint64
 	GetStage() uint32
 	GetResultBits() uint32
+	GetExact() *pb.ValueSpan
 }
 
 // ResultCoder is how a step's result is coded.
 func ResultCoder(c Coded) quantize.Coding {
 	if c.GetResultBits() == 0 {
-		return quantize.Plain
+		return quantize.Coding{Bits: quantize.Lossless, Exact: ReadSpan(c.GetExact())}
 	}
-	return quantize.Coding{Bits: quantize.Bits(c.GetResultBits()), Rotation: quantize.NewRotation(c.GetStep(), uint64(c.GetStage()), ofResult, 0)}
+	rotation := quantize.NewRotation(c.GetStep(), uint64(c.GetStage()), ofResult, 0)
+	return quantize.Coding{Bits: quantize.Bits(c.GetResultBits()), Rotation: rotation, Exact: ReadSpan(c.GetExact())}
+}
+
+// ReadSpan returns none for a message that is missing, or that fits no vector.
+func ReadSpan(message *pb.ValueSpan) quantize.Span {
+	if message.GetFrom() >= message.GetTo() || message.To > MaxValues {
+		return quantize.Span{}
+	}
+	return quantize.Span{From: int(message.From), To: int(message.To)}
+}
+
+// SpanMessage is nil for an empty span.
+func SpanMessage(span quantize.Span) *pb.ValueSpan {
+	if span.Len() == 0 {
+		return nil
+	}
+	return &pb.ValueSpan{From: uint64(span.From), To: uint64(span.To)}
 }

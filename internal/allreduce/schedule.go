@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // MaxValues bounds a vector at 64 GB.
@@ -56,8 +57,11 @@ type Sized interface {
 // With a target it is the result's layout, and for the settings that of the coarsest result.
 func LayoutOf(message Sized, chunkValues int) vector.Layout {
 	plain := vector.Layout{Values: int(message.GetValues()), ChunkValues: chunkValues}
-	if coded, ok := message.(Coded); ok && coded.GetResultBits() > 0 && ResultCoder(coded).Bits.Valid() {
-		return plain.Quantized(ResultCoder(coded).Bits)
+	if coded, ok := message.(Coded); ok {
+		coder := ResultCoder(coded)
+		if plain.Exact = coder.Exact; coded.GetResultBits() > 0 && coder.Bits.Valid() {
+			return plain.Quantized(coder.Bits)
+		}
 	}
 	if settings, ok := message.(*pb.Settings); ok && IsLossy(settings) {
 		return plain.Quantized(LeastResultBits)
@@ -65,10 +69,28 @@ func LayoutOf(message Sized, chunkValues int) vector.Layout {
 	return plain
 }
 
+// SnapshotOf names a result as archives do, but without its history.
+func SnapshotOf(r *pb.Receipt, chunkValues int) *pb.Snapshot {
+	layout := LayoutOf(r, chunkValues)
+	result := &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), ResultBits: uint32(layout.Bits)}
+	if layout.Bits.IsRate() {
+		result.Exact = r.Exact
+	}
+	return result
+}
+
+// LayoutOfFile lays out a state, or a result that is so named. Its bits must be valid, or 0.
+func LayoutOfFile(file *pb.Snapshot, chunkValues int) vector.Layout {
+	return vector.LayoutOfBytes(int64(file.SizeBytes), chunkValues, quantize.Bits(file.ResultBits), ReadSpan(file.Exact))
+}
+
 // Read checks a schedule. In each group the slices, if any, must cover the vector exactly.
 func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 	if message.Values == 0 || message.Values > MaxValues {
 		return nil, fmt.Errorf("schedule for %d values", message.Values)
+	}
+	if message.Exact.GetTo() > message.Values {
+		return nil, fmt.Errorf("schedule whose exact values end at %d of %d", message.Exact.To, message.Values)
 	}
 	if message.Serial == 0 {
 		return nil, errors.New("schedule without a serial") // it would match a pace that is missing

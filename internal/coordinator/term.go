@@ -37,6 +37,7 @@ type term struct {
 	ledger    *records.Term
 	conductor *conductor.Conductor
 	settings  *pb.Settings
+	recipe    *pb.Recipe // the last that the conductor was told of
 	routes    map[uint64]route
 	missing   map[uint32]missing // first weights, by stage
 	reports   chan incomingReport
@@ -181,6 +182,11 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	if err := c.readCredence(ctx); err != nil {
 		return nil, config, err
 	}
+	kept, err := c.ledger.Recipe(ctx)
+	if err != nil {
+		return nil, config, err
+	}
+	config.Extras = recipe.Extras(config.Settings, kept)
 	config.Epoch, config.LeftBehind = claimed.Epoch, c.leftBehind(claimed.Epoch)
 	config.RecordedAt, _ = c.recordedAt.Load().(time.Time)
 	if config.Record, err = claimed.Rounds(ctx); err != nil {
@@ -221,6 +227,11 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	defer c.mu.Unlock()
 	if c.ledgerIsOld() {
 		t.end(errOldLedger)
+	}
+	if latest := c.ledger.LastRecipe(); recipe.IsLater(latest, t.recipe) {
+		if t.recipe = latest; !t.conductor.TakeExtras(recipe.Extras(t.settings, latest)) {
+			t.end(errors.New("a recipe has come amid a round"))
+		}
 	}
 	if t.ctx.Err() != nil {
 		return

@@ -835,9 +835,11 @@ type Schedule struct {
 	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Values  uint64 `protobuf:"varint,7,opt,name=values,proto3" json:"values,omitempty"`
 	// With a target: the bits a value of the result. They change only with the attempt, once a round has begun.
-	ResultBits uint32   `protobuf:"varint,23,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
-	Seats      []*Seat  `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
-	Slices     []*Slice `protobuf:"bytes,9,rep,name=slices,proto3" json:"slices,omitempty"`
+	ResultBits uint32 `protobuf:"varint,23,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
+	// From level 11 on: the recipe's extra values. No coding touches them, and no norm counts them.
+	Exact  *ValueSpan `protobuf:"bytes,1030,opt,name=exact,proto3" json:"exact,omitempty"`
+	Seats  []*Seat    `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
+	Slices []*Slice   `protobuf:"bytes,9,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The owner of one of these is the chunks' mirror: it gets copies of their parts, and the chunks if their owner fails.
 	// Where links have no room, chunks have none.
 	Mirrors []*Slice `protobuf:"bytes,10,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
@@ -956,6 +958,13 @@ func (x *Schedule) GetResultBits() uint32 {
 		return x.ResultBits
 	}
 	return 0
+}
+
+func (x *Schedule) GetExact() *ValueSpan {
+	if x != nil {
+		return x.Exact
+	}
+	return nil
 }
 
 func (x *Schedule) GetSeats() []*Seat {
@@ -3609,7 +3618,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xee\t\n" +
+	"patienceMs\"\x9f\n" +
+	"\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3619,7 +3629,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06values\x18\a \x01(\x04R\x06values\x12\x1f\n" +
 	"\vresult_bits\x18\x17 \x01(\rR\n" +
-	"resultBits\x12)\n" +
+	"resultBits\x12/\n" +
+	"\x05exact\x18\x86\b \x01(\v2\x18.swarmweave.v1.ValueSpanR\x05exact\x12)\n" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12.\n" +
 	"\amirrors\x18\n" +
@@ -3970,41 +3981,42 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Drop)(nil),                // 37: swarmweave.v1.Drop
 	(*Range)(nil),               // 38: swarmweave.v1.Range
 	(*Contribution)(nil),        // 39: swarmweave.v1.Contribution
-	(*Slice)(nil),               // 40: swarmweave.v1.Slice
-	(Controls_State)(0),         // 41: swarmweave.v1.Controls.State
-	(*Edition)(nil),             // 42: swarmweave.v1.Edition
-	(*Bounds)(nil),              // 43: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 44: swarmweave.v1.Receipt
-	(*WorkOrder)(nil),           // 45: swarmweave.v1.WorkOrder
-	(*Source_Holder)(nil),       // 46: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 47: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 48: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 49: swarmweave.v1.Position
-	(*Controls)(nil),            // 50: swarmweave.v1.Controls
-	(*Measures)(nil),            // 51: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 52: swarmweave.v1.Sketch
-	(*Course)(nil),              // 53: swarmweave.v1.Course
-	(*Host)(nil),                // 54: swarmweave.v1.Host
-	(*WorkReport)(nil),          // 55: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 56: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 57: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 58: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 59: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 60: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 61: swarmweave.v1.DealRequest
-	(*Probe)(nil),               // 62: swarmweave.v1.Probe
-	(*CheckpointsRequest)(nil),  // 63: swarmweave.v1.CheckpointsRequest
-	(*CopyRequest)(nil),         // 64: swarmweave.v1.CopyRequest
-	(*Offer)(nil),               // 65: swarmweave.v1.Offer
-	(*RecipeReply)(nil),         // 66: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 67: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 68: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 69: swarmweave.v1.Dealt
-	(*Finding)(nil),             // 70: swarmweave.v1.Finding
-	(*Checkpoints)(nil),         // 71: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 72: swarmweave.v1.Volunteer
-	(*CopyReply)(nil),           // 73: swarmweave.v1.CopyReply
-	(*Wanted)(nil),              // 74: swarmweave.v1.Wanted
+	(*ValueSpan)(nil),           // 40: swarmweave.v1.ValueSpan
+	(*Slice)(nil),               // 41: swarmweave.v1.Slice
+	(Controls_State)(0),         // 42: swarmweave.v1.Controls.State
+	(*Edition)(nil),             // 43: swarmweave.v1.Edition
+	(*Bounds)(nil),              // 44: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 45: swarmweave.v1.Receipt
+	(*WorkOrder)(nil),           // 46: swarmweave.v1.WorkOrder
+	(*Source_Holder)(nil),       // 47: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 48: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 49: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 50: swarmweave.v1.Position
+	(*Controls)(nil),            // 51: swarmweave.v1.Controls
+	(*Measures)(nil),            // 52: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 53: swarmweave.v1.Sketch
+	(*Course)(nil),              // 54: swarmweave.v1.Course
+	(*Host)(nil),                // 55: swarmweave.v1.Host
+	(*WorkReport)(nil),          // 56: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 57: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 58: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 59: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 60: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 61: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 62: swarmweave.v1.DealRequest
+	(*Probe)(nil),               // 63: swarmweave.v1.Probe
+	(*CheckpointsRequest)(nil),  // 64: swarmweave.v1.CheckpointsRequest
+	(*CopyRequest)(nil),         // 65: swarmweave.v1.CopyRequest
+	(*Offer)(nil),               // 66: swarmweave.v1.Offer
+	(*RecipeReply)(nil),         // 67: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 68: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 69: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 70: swarmweave.v1.Dealt
+	(*Finding)(nil),             // 71: swarmweave.v1.Finding
+	(*Checkpoints)(nil),         // 72: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 73: swarmweave.v1.Volunteer
+	(*CopyReply)(nil),           // 74: swarmweave.v1.CopyReply
+	(*Wanted)(nil),              // 75: swarmweave.v1.Wanted
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	35, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -4013,95 +4025,96 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	38, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
 	10, // 4: swarmweave.v1.Seat.hold:type_name -> swarmweave.v1.Hold
 	39, // 5: swarmweave.v1.Seat.contributions:type_name -> swarmweave.v1.Contribution
-	9,  // 6: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	40, // 7: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	40, // 8: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	41, // 9: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	42, // 10: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
-	43, // 11: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	25, // 12: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	28, // 13: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	29, // 14: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	12, // 15: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	30, // 16: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	11, // 17: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	13, // 18: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	44, // 19: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	11, // 20: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	45, // 21: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
-	13, // 22: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	14, // 23: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	46, // 24: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	46, // 25: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	47, // 26: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	48, // 27: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	49, // 28: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	16, // 29: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	50, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	15, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	36, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	44, // 33: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
-	12, // 34: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	11, // 35: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	31, // 36: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	20, // 37: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	51, // 38: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	32, // 39: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	33, // 40: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	52, // 41: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	53, // 42: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
-	39, // 43: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
-	18, // 44: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	54, // 45: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
-	22, // 46: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	23, // 47: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	19, // 48: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	24, // 49: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	55, // 50: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	21, // 51: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	56, // 52: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	57, // 53: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	35, // 54: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	36, // 55: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	36, // 56: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	34, // 57: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	27, // 58: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	26, // 59: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 60: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 61: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	58, // 62: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	59, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	60, // 64: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	61, // 65: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	62, // 66: swarmweave.v1.Coordinator.Compare:input_type -> swarmweave.v1.Probe
-	24, // 67: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 68: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	63, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 70: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 71: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	7,  // 72: swarmweave.v1.Coordinator.ReadCredit:input_type -> swarmweave.v1.CreditRequest
-	64, // 73: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
-	65, // 74: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
-	2,  // 75: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 76: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	66, // 77: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	67, // 78: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	68, // 79: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	69, // 80: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	70, // 81: swarmweave.v1.Coordinator.Compare:output_type -> swarmweave.v1.Finding
-	17, // 82: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	44, // 83: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	71, // 84: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	72, // 85: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 86: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	8,  // 87: swarmweave.v1.Coordinator.ReadCredit:output_type -> swarmweave.v1.Credit
-	73, // 88: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
-	74, // 89: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
-	75, // [75:90] is the sub-list for method output_type
-	60, // [60:75] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	40, // 6: swarmweave.v1.Schedule.exact:type_name -> swarmweave.v1.ValueSpan
+	9,  // 7: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	41, // 8: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	41, // 9: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	42, // 10: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	43, // 11: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
+	44, // 12: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	25, // 13: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	28, // 14: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	29, // 15: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	12, // 16: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	30, // 17: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	11, // 18: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	13, // 19: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	45, // 20: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	11, // 21: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	46, // 22: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
+	13, // 23: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	14, // 24: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	47, // 25: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	47, // 26: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	48, // 27: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	49, // 28: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	50, // 29: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	16, // 30: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	51, // 31: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	15, // 32: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	36, // 33: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	45, // 34: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
+	12, // 35: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	11, // 36: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	31, // 37: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	20, // 38: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	52, // 39: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	32, // 40: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	33, // 41: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	53, // 42: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	54, // 43: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
+	39, // 44: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
+	18, // 45: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	55, // 46: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	22, // 47: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	23, // 48: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	19, // 49: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	24, // 50: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	56, // 51: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	21, // 52: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	57, // 53: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	58, // 54: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	35, // 55: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	36, // 56: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	36, // 57: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	34, // 58: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	27, // 59: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	26, // 60: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 61: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 62: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	59, // 63: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	60, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	61, // 65: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	62, // 66: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	63, // 67: swarmweave.v1.Coordinator.Compare:input_type -> swarmweave.v1.Probe
+	24, // 68: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 69: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	64, // 70: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 71: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 72: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	7,  // 73: swarmweave.v1.Coordinator.ReadCredit:input_type -> swarmweave.v1.CreditRequest
+	65, // 74: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
+	66, // 75: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
+	2,  // 76: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 77: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	67, // 78: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	68, // 79: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	69, // 80: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	70, // 81: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	71, // 82: swarmweave.v1.Coordinator.Compare:output_type -> swarmweave.v1.Finding
+	17, // 83: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	45, // 84: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	72, // 85: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	73, // 86: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 87: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	8,  // 88: swarmweave.v1.Coordinator.ReadCredit:output_type -> swarmweave.v1.Credit
+	74, // 89: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
+	75, // 90: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
+	76, // [76:91] is the sub-list for method output_type
+	61, // [61:76] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -1428,6 +1428,8 @@ type Receipt struct {
 	Values  uint64                 `protobuf:"varint,6,opt,name=values,proto3" json:"values,omitempty"`
 	// With a target: the bits a value of the result.
 	ResultBits uint32 `protobuf:"varint,23,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
+	// That of the step's schedule.
+	Exact *ValueSpan `protobuf:"bytes,1030,opt,name=exact,proto3" json:"exact,omitempty"`
 	// In the order in which they were summed.
 	Members []*Receipt_Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	Slices  []*Slice          `protobuf:"bytes,8,rep,name=slices,proto3" json:"slices,omitempty"`
@@ -1584,6 +1586,13 @@ func (x *Receipt) GetResultBits() uint32 {
 		return x.ResultBits
 	}
 	return 0
+}
+
+func (x *Receipt) GetExact() *ValueSpan {
+	if x != nil {
+		return x.Exact
+	}
+	return nil
 }
 
 func (x *Receipt) GetMembers() []*Receipt_Member {
@@ -3623,7 +3632,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\x98\x14\n" +
+	"\f_weight_left\"\xc9\x14\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3632,7 +3641,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06values\x18\x06 \x01(\x04R\x06values\x12\x1f\n" +
 	"\vresult_bits\x18\x17 \x01(\rR\n" +
-	"resultBits\x127\n" +
+	"resultBits\x12/\n" +
+	"\x05exact\x18\x86\b \x01(\v2\x18.swarmweave.v1.ValueSpanR\x05exact\x127\n" +
 	"\amembers\x18\a \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\amembers\x12,\n" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x127\n" +
 	"\ffirst_slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\vfirstSlices\x12-\n" +
@@ -3873,13 +3883,14 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Waiver)(nil),         // 41: swarmweave.v1.Waiver
 	(*Span)(nil),           // 42: swarmweave.v1.Span
 	(*Verdict)(nil),        // 43: swarmweave.v1.Verdict
-	(*StepKey)(nil),        // 44: swarmweave.v1.StepKey
-	(*Repair)(nil),         // 45: swarmweave.v1.Repair
-	(*Rollback)(nil),       // 46: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 47: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 48: swarmweave.v1.Guard
-	(*Mark)(nil),           // 49: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 50: swarmweave.v1.Contribution
+	(*ValueSpan)(nil),      // 44: swarmweave.v1.ValueSpan
+	(*StepKey)(nil),        // 45: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 46: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 47: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 48: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 49: swarmweave.v1.Guard
+	(*Mark)(nil),           // 50: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 51: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	37, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -3902,57 +3913,58 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	31, // 20: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	11, // 21: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	11, // 22: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	12, // 23: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	31, // 24: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	32, // 25: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	8,  // 26: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	44, // 27: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
-	45, // 28: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
-	46, // 29: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	24, // 30: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
-	47, // 31: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	47, // 32: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 33: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	13, // 34: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	33, // 35: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	48, // 36: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 37: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
-	16, // 38: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	34, // 39: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	21, // 40: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	19, // 41: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	21, // 42: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	19, // 43: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	49, // 44: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	25, // 45: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
-	21, // 46: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	21, // 47: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	21, // 48: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	21, // 49: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	35, // 50: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	21, // 51: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
-	20, // 52: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	21, // 53: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	25, // 54: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	27, // 55: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
-	28, // 56: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	25, // 57: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Stamp
-	25, // 58: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
-	36, // 59: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
-	21, // 60: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
-	21, // 61: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
-	29, // 62: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 63: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	50, // 64: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	20, // 65: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	44, // 20: swarmweave.v1.Receipt.exact:type_name -> swarmweave.v1.ValueSpan
+	31, // 21: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	11, // 22: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	11, // 23: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	12, // 24: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	31, // 25: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	32, // 26: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	8,  // 27: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	45, // 28: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	46, // 29: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	47, // 30: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	24, // 31: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
+	48, // 32: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	48, // 33: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 34: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	13, // 35: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	33, // 36: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	49, // 37: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	14, // 38: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
+	16, // 39: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	34, // 40: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	21, // 41: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	19, // 42: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	21, // 43: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	19, // 44: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	50, // 45: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	25, // 46: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
+	21, // 47: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	21, // 48: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	21, // 49: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	21, // 50: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	35, // 51: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	21, // 52: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
+	20, // 53: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	21, // 54: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	25, // 55: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	27, // 56: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	28, // 57: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	25, // 58: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Stamp
+	25, // 59: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	36, // 60: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	21, // 61: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	21, // 62: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	29, // 63: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 64: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	51, // 65: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	20, // 66: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -421,6 +421,59 @@ func (x *Span) GetUnsyncedStep() uint64 {
 	return 0
 }
 
+// A ValueSpan is the values of a vector from one index up to, but without, another.
+type ValueSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValueSpan) Reset() {
+	*x = ValueSpan{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValueSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValueSpan) ProtoMessage() {}
+
+func (x *ValueSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValueSpan.ProtoReflect.Descriptor instead.
+func (*ValueSpan) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ValueSpan) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ValueSpan) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // A Snapshot names the bytes that a trainer saved at a position.
 type Snapshot struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -431,14 +484,16 @@ type Snapshot struct {
 	// That of the step's receipt.
 	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	// An archive names its results as snapshots. One of a run with a target has these bits, which say how it is cut into chunks.
-	ResultBits    uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
+	ResultBits uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
+	// With those: the exact values of its receipt, which lengthen their chunks.
+	Exact         *ValueSpan `protobuf:"bytes,1030,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +505,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +518,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -508,6 +563,13 @@ func (x *Snapshot) GetResultBits() uint32 {
 	return 0
 }
 
+func (x *Snapshot) GetExact() *ValueSpan {
+	if x != nil {
+		return x.Exact
+	}
+	return nil
+}
+
 // A Save is a state that a peer's own trainer has computed, whole and synced. Nobody else loads it unless a checkpoint names it.
 type Save struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +583,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +595,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +608,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Save) GetSnapshot() *Snapshot {
@@ -590,7 +652,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +664,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +677,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetAttempt() uint64 {
@@ -680,7 +742,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +754,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +767,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Appointment) GetAttempt() uint64 {
@@ -767,7 +829,7 @@ type Named struct {
 
 func (x *Named) Reset() {
 	*x = Named{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +841,7 @@ func (x *Named) String() string {
 func (*Named) ProtoMessage() {}
 
 func (x *Named) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +854,7 @@ func (x *Named) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Named.ProtoReflect.Descriptor instead.
 func (*Named) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Named) GetSource() *Source {
@@ -865,7 +927,7 @@ type Footing struct {
 
 func (x *Footing) Reset() {
 	*x = Footing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +939,7 @@ func (x *Footing) String() string {
 func (*Footing) ProtoMessage() {}
 
 func (x *Footing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +952,7 @@ func (x *Footing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footing.ProtoReflect.Descriptor instead.
 func (*Footing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Footing) GetTrusted() *Snapshot {
@@ -1033,7 +1095,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1107,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1120,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -1303,7 +1365,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1377,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1390,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -1358,7 +1420,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1432,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1445,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -1458,7 +1520,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1532,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1545,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1650,7 +1712,7 @@ type Standing_Result struct {
 
 func (x *Standing_Result) Reset() {
 	*x = Standing_Result{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1724,7 @@ func (x *Standing_Result) String() string {
 func (*Standing_Result) ProtoMessage() {}
 
 func (x *Standing_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1737,7 @@ func (x *Standing_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing_Result.ProtoReflect.Descriptor instead.
 func (*Standing_Result) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Standing_Result) GetStep() uint64 {
@@ -1704,7 +1766,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1778,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1791,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1784,7 +1846,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
 	"\ato_step\x18\x03 \x01(\x04R\x06toStep\x12#\n" +
-	"\runsynced_step\x18\x04 \x01(\x04R\funsyncedStep\"\xc4\x01\n" +
+	"\runsynced_step\x18\x04 \x01(\x04R\funsyncedStep\"/\n" +
+	"\tValueSpan\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xf5\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1793,7 +1858,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12\x1f\n" +
 	"\vresult_bits\x18\x1e \x01(\rR\n" +
-	"resultBitsJ\x04\b<\x10HJ\x06\b\x93\x01\x10\x94\x01J\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01\"\x88\x01\n" +
+	"resultBits\x12/\n" +
+	"\x05exact\x18\x86\b \x01(\v2\x18.swarmweave.v1.ValueSpanR\x05exactJ\x04\b<\x10HJ\x06\b\x93\x01\x10\x94\x01J\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01\"\x88\x01\n" +
 	"\x04Save\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12-\n" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x1c\n" +
@@ -1932,7 +1998,7 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),        // 0: swarmweave.v1.Position
 	(*Mark)(nil),            // 1: swarmweave.v1.Mark
@@ -1940,67 +2006,69 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Waiver)(nil),          // 3: swarmweave.v1.Waiver
 	(*Way)(nil),             // 4: swarmweave.v1.Way
 	(*Span)(nil),            // 5: swarmweave.v1.Span
-	(*Snapshot)(nil),        // 6: swarmweave.v1.Snapshot
-	(*Save)(nil),            // 7: swarmweave.v1.Save
-	(*Verdict)(nil),         // 8: swarmweave.v1.Verdict
-	(*Appointment)(nil),     // 9: swarmweave.v1.Appointment
-	(*Named)(nil),           // 10: swarmweave.v1.Named
-	(*Footing)(nil),         // 11: swarmweave.v1.Footing
-	(*Standing)(nil),        // 12: swarmweave.v1.Standing
-	(*Source)(nil),          // 13: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),     // 14: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),          // 15: swarmweave.v1.Advice
-	(*Standing_Result)(nil), // 16: swarmweave.v1.Standing.Result
-	(*Source_Holder)(nil),   // 17: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),          // 18: swarmweave.v1.Sketch
-	(Checkpoint_Basis)(0),   // 19: swarmweave.v1.Checkpoint.Basis
-	(*Host)(nil),            // 20: swarmweave.v1.Host
+	(*ValueSpan)(nil),       // 6: swarmweave.v1.ValueSpan
+	(*Snapshot)(nil),        // 7: swarmweave.v1.Snapshot
+	(*Save)(nil),            // 8: swarmweave.v1.Save
+	(*Verdict)(nil),         // 9: swarmweave.v1.Verdict
+	(*Appointment)(nil),     // 10: swarmweave.v1.Appointment
+	(*Named)(nil),           // 11: swarmweave.v1.Named
+	(*Footing)(nil),         // 12: swarmweave.v1.Footing
+	(*Standing)(nil),        // 13: swarmweave.v1.Standing
+	(*Source)(nil),          // 14: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),     // 15: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),          // 16: swarmweave.v1.Advice
+	(*Standing_Result)(nil), // 17: swarmweave.v1.Standing.Result
+	(*Source_Holder)(nil),   // 18: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),          // 19: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0),   // 20: swarmweave.v1.Checkpoint.Basis
+	(*Host)(nil),            // 21: swarmweave.v1.Host
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	6,  // 0: swarmweave.v1.Way.from:type_name -> swarmweave.v1.Snapshot
-	6,  // 1: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
-	18, // 2: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 3: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
-	13, // 4: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
-	13, // 5: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
-	18, // 6: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
-	19, // 7: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	6,  // 8: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
-	6,  // 9: swarmweave.v1.Footing.audited:type_name -> swarmweave.v1.Snapshot
-	20, // 10: swarmweave.v1.Footing.audited_on:type_name -> swarmweave.v1.Host
-	0,  // 11: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 12: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 13: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 14: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	5,  // 15: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	7,  // 16: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
-	8,  // 17: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	18, // 18: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 19: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	4,  // 20: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
-	4,  // 21: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
-	5,  // 22: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
-	16, // 23: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Standing.Result
-	6,  // 24: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	17, // 25: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	17, // 26: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 27: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 28: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	14, // 29: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	10, // 30: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	9,  // 31: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	13, // 32: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	17, // 33: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	4,  // 34: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
-	5,  // 35: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
-	5,  // 36: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
-	10, // 37: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
-	17, // 38: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 0: swarmweave.v1.Way.from:type_name -> swarmweave.v1.Snapshot
+	6,  // 1: swarmweave.v1.Snapshot.exact:type_name -> swarmweave.v1.ValueSpan
+	7,  // 2: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
+	19, // 3: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	7,  // 4: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
+	14, // 5: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
+	14, // 6: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
+	19, // 7: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	20, // 8: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	7,  // 9: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
+	7,  // 10: swarmweave.v1.Footing.audited:type_name -> swarmweave.v1.Snapshot
+	21, // 11: swarmweave.v1.Footing.audited_on:type_name -> swarmweave.v1.Host
+	0,  // 12: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	7,  // 13: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	7,  // 14: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	7,  // 15: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	5,  // 16: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	8,  // 17: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	9,  // 18: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	19, // 19: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	9,  // 20: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	4,  // 21: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
+	4,  // 22: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
+	5,  // 23: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
+	17, // 24: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Standing.Result
+	7,  // 25: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	18, // 26: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	18, // 27: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 28: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 29: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	15, // 30: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	11, // 31: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	10, // 32: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	14, // 33: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	18, // 34: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	4,  // 35: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
+	5,  // 36: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
+	5,  // 37: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
+	11, // 38: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
+	18, // 39: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -2016,7 +2084,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 func TestAFileThatIsLetGoWhileItIsSealedIsNoFaultOfTheArchivesDisk(t *testing.T) {
@@ -50,7 +51,7 @@ func TestAnArchiveSpendsNoRoundTripOnEachOfItsFiles(t *testing.T) {
 // A leaver goes on its heirs' word, and so does a small stage's commit.
 func TestAFetchedFileCountsOnlyIfItsDiskGivesItBack(t *testing.T) {
 	data := []byte("four")
-	fingerprint := testkit.Must(vector.Scan(bytes.NewReader(data), vector.LayoutOfBytes(4, vector.ChunkValues, 0), func(int, []byte) error { return nil }))
+	fingerprint := testkit.Must(vector.Scan(bytes.NewReader(data), vector.LayoutOfBytes(4, vector.ChunkValues, 0, quantize.Span{}), func(int, []byte) error { return nil }))
 	digest, all := fingerprint.Digest(), vector.Set{}
 	all.Add(0)
 	for _, k := range []kind{ofResults, ofDeposits} {

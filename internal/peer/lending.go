@@ -58,7 +58,7 @@ func (c *call) deliverState(path string, leg replica.Leg, reading member.Reading
 		return "", cannotLend(err)
 	}
 	output := &summer{WriterAt: file}
-	damaged, err := reading.Decode(vector.LayoutOfBytes(sizeBytes, vector.ChunkValues, 0), quantize.Plain, output)
+	damaged, err := reading.Decode(vector.LayoutOfBytes(sizeBytes, vector.ChunkValues, 0, quantize.Span{}), quantize.Plain, output)
 	if !c.passes(leg.Result, damaged) || err != nil {
 		file.Remove()
 		return "", cannotLend(err)

@@ -22,7 +22,7 @@ func TestAResultThatWasReplayedNeedsNoOtherPeer(t *testing.T) {
 	layout := allreduce.LayoutOf(order.Receipt, vector.ChunkValues)
 	results, _, err := resultstore.Open(t.TempDir())
 	testkit.Check(t, err)
-	file := testkit.Must(results.New(1, 0, layout.Bytes()))
+	file := testkit.Must(results.New(1, layout))
 	defer file.Close()
 	var all vector.Set
 	fingerprint := testkit.Must(vector.Scan(file, layout, func(chunk int, _ []byte) error { all.Add(chunk); return nil }))

@@ -46,7 +46,7 @@ func (w wrapped) NewPartStore() member.PartStore {
 }
 
 func (s storage) NewFile(step uint64, layout vector.Layout) (member.File, error) {
-	return asFile(s.results.New(step, layout.Bits, layout.Bytes()))
+	return asFile(s.results.New(step, layout))
 }
 
 func (s storage) NewScratch(sizeBytes int64) (member.File, error) {

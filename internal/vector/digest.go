@@ -121,9 +121,11 @@ func Visit(r io.ReaderAt, layout Layout, inspect func(chunk int, data []byte) er
 	var group errgroup.Group
 	for worker := range workers {
 		group.Go(func() error {
-			buffer := make([]byte, layout.Offset(batchChunks))
+			var buffer []byte
 			for first := worker * batchChunks; first < layout.Chunks(); first += workers * batchChunks {
-				batch := buffer[:layout.Offset(first+batchChunks)-layout.Offset(first)]
+				size := int(layout.Offset(first+batchChunks) - layout.Offset(first))
+				buffer = slices.Grow(buffer, size)
+				batch := buffer[:size]
 				if _, err := r.ReadAt(batch, layout.Offset(first)); err != nil {
 					return err
 				}

@@ -21,12 +21,17 @@ type Layout struct {
 	ChunkValues int
 	// Bits is 0 in a run without a target: see Quantized.
 	Bits quantize.Bits
+	// Exact are the values that no coding touches, and no norm counts. At a rate, they lengthen their chunks.
+	Exact quantize.Span
 }
 
-// LayoutOfBytes lays out a file of which only the size and the bits are known. Bits must be valid, or 0. The chunks are
-// those in which it was made, though the last may count more values than it had.
-func LayoutOfBytes(sizeBytes int64, chunkValues int, bits quantize.Bits) Layout {
+// LayoutOfBytes lays out a file of which only the size, the bits and the exact values are known. Bits must be valid, or 0.
+// The chunks are those in which it was made, though the last may count more values than it had.
+func LayoutOfBytes(sizeBytes int64, chunkValues int, bits quantize.Bits, exact quantize.Span) Layout {
 	layout := Layout{Values: int((sizeBytes + ValueBytes - 1) / ValueBytes), ChunkValues: chunkValues}
+	if bits.IsRate() {
+		layout.Exact, sizeBytes = exact, max(0, sizeBytes-ValueBytes*int64(exact.Len()))
+	}
 	if bits != 0 {
 		layout = layout.Quantized(bits)
 		chunkBytes := bits.Bytes(layout.ChunkValues)
@@ -40,7 +45,7 @@ func LayoutOfBytes(sizeBytes int64, chunkValues int, bits quantize.Bits) Layout 
 // four times as many as usual, so that even one of signs alone is worth its frame.
 func (l Layout) Quantized(bits quantize.Bits) Layout {
 	blocks := (4*l.ChunkValues + quantize.BlockValues - 1) / quantize.BlockValues
-	return Layout{Values: l.Values, ChunkValues: blocks * quantize.BlockValues, Bits: bits}
+	return Layout{Values: l.Values, ChunkValues: blocks * quantize.BlockValues, Bits: bits, Exact: l.Exact}
 }
 
 // In lays out the same quantized chunks at another precision.
@@ -52,11 +57,13 @@ func (l Layout) In(bits quantize.Bits) Layout {
 // IsPlain reports whether the bytes are float32 values, as a trainer reads them.
 func (l Layout) IsPlain() bool { return l.Bits == 0 || l.Bits == quantize.Lossless }
 
-func (l Layout) bytes(values int) int64 {
-	if l.Bits != 0 {
-		return int64(values/l.ChunkValues)*l.Bits.Bytes(l.ChunkValues) + l.Bits.Bytes(values%l.ChunkValues)
+// bytes is the size of so many values, from the first of a chunk on.
+func (l Layout) bytes(first, values int) int64 {
+	if l.Bits == 0 {
+		return int64(values) * ValueBytes
 	}
-	return int64(values) * ValueBytes
+	exactBytes := quantize.Coding{Bits: l.Bits, Exact: l.Exact}.ExactBytes(first, values)
+	return int64(values/l.ChunkValues)*l.Bits.Bytes(l.ChunkValues) + l.Bits.Bytes(values%l.ChunkValues) + int64(exactBytes)
 }
 
 // Plain lays out the same chunks as a trainer has them.
@@ -75,19 +82,31 @@ func (l Layout) Alignment() int {
 func (l Layout) Chunks() int { return (l.Values + l.ChunkValues - 1) / l.ChunkValues }
 
 // Bytes is the size of the whole vector.
-func (l Layout) Bytes() int64 { return l.bytes(l.Values) }
+func (l Layout) Bytes() int64 { return l.bytes(0, l.Values) }
 
 // Start is the index of a chunk's first value, or the vector's length for the chunk past the end.
 func (l Layout) Start(chunk int) int { return min(chunk*l.ChunkValues, l.Values) }
 
 // Offset is the position of a chunk's first byte.
-func (l Layout) Offset(chunk int) int64 { return l.bytes(l.Start(chunk)) }
+func (l Layout) Offset(chunk int) int64 { return l.bytes(0, l.Start(chunk)) }
+
+// ChunkAt returns the chunk that has the byte at an offset.
+func (l Layout) ChunkAt(offset int64) int {
+	return sort.Search(l.Chunks(), func(chunk int) bool { return l.Offset(chunk+1) > offset })
+}
 
 // Length is the number of values in a chunk.
 func (l Layout) Length(chunk int) int { return l.Start(chunk+1) - l.Start(chunk) }
 
 // Size is the number of bytes in a chunk.
-func (l Layout) Size(chunk int) int { return int(l.bytes(l.Length(chunk))) }
+func (l Layout) Size(chunk int) int { return int(l.bytes(l.Start(chunk), l.Length(chunk))) }
+
+// UsualSize is that of a whole chunk with an even share of the exact values, for estimates that count in chunks.
+func (l Layout) UsualSize() int {
+	without := l
+	without.Exact = quantize.Span{}
+	return without.Size(0) + int(l.Bytes()-without.Bytes())/max(1, l.Chunks())
+}
 
 // workers is how many cores a pass over the vector should take. It leaves one for the frames that come and go meanwhile.
 func (l Layout) workers() int {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 func encode(values ...float32) []byte {
@@ -14,8 +15,14 @@ func encode(values ...float32) []byte {
 }
 
 func TestSquares(t *testing.T) {
-	if got := vector.Squares(encode(1, -2, 3, -4, 5, 6)); got != 91 {
+	if got := vector.Squares(encode(1, -2, 3, -4, 5, 6), 0, quantize.Span{}); got != 91 {
 		t.Errorf("got %v, want 91", got)
+	}
+	if got := vector.Squares(encode(1, -2, 3, -4, 5, 6), 10, quantize.Span{From: 12, To: 15}); got != 41 {
+		t.Errorf("got %v without the exact values, want 41", got)
+	}
+	if got := vector.Squares(encode(1, float32(math.Inf(1))), 0, quantize.Span{From: 1, To: 2}); got <= math.MaxFloat64 {
+		t.Errorf("got %v beside an exact value that is infinite", got)
 	}
 }
 

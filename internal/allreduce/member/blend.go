@@ -54,7 +54,7 @@ func (b *blend) compute(on *bench, read func(t *term, pass int) ([]byte, bool)) 
 			if b.isCopy {
 				b.made[pass] = append(b.made[pass], data...)
 			} else if b.measures && pass == 0 {
-				t.squares = on.mean.LastSquares()
+				t.squares = on.mean.LastSquares(t.coder.Exact)
 			}
 		}
 		if len(b.terms) > 0 && !b.isCopy {

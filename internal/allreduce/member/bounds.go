@@ -49,14 +49,14 @@ func (of *squares) note(chunk int, sum float64) {
 type distortions map[int]quantize.Distortion
 
 // note keeps that of a chunk's latest coding.
-func (of *distortions) note(chunk int, bits quantize.Bits, data []byte) {
-	if !bits.IsRate() {
+func (of *distortions) note(chunk int, r ruler, data []byte) {
+	if !r.coder.Bits.IsRate() {
 		return
 	}
 	if *of == nil {
 		*of = distortions{}
 	}
-	(*of)[chunk] = bits.Distortion(data)
+	(*of)[chunk] = r.distortion(data)
 }
 
 // atMost bounds the squared error of the chunks that were seen, among so many.
@@ -89,7 +89,7 @@ func (s *step) measureMeans(chunk int) {
 		if !ok {
 			return
 		}
-		sum.AddScaled(s.MeanCoder(group).Bits.Distortion(mean), held.Weight/total)
+		sum.AddScaled(s.rulerOf(chunk, s.MeanCoder(group)).distortion(mean), held.Weight/total)
 	}
 	if s.meansErrors == nil {
 		s.meansErrors = distortions{}
@@ -113,11 +113,10 @@ func (s *step) reportErrors(p *pb.Progress) {
 type ruler struct {
 	coder         quantize.Coding
 	first, length int
-	isExact       bool // a pipeline clips by the norm of just what its trainers get
 }
 
 func (s *step) rulerOf(chunk int, coder quantize.Coding) ruler {
-	return ruler{coder, s.Layout.Start(chunk), s.Layout.Length(chunk), s.Pipelined || s.boundsNorms()}
+	return ruler{coder, s.Layout.Start(chunk), s.Layout.Length(chunk)}
 }
 
 func (r ruler) decode(on *bench, data []byte) []float32 {
@@ -128,18 +127,24 @@ func (r ruler) decode(on *bench, data []byte) []float32 {
 
 // measure sums a chunk's squares.
 func (r ruler) measure(on *bench, data []byte) float64 {
-	switch {
-	case r.coder.Bits == quantize.Lossless:
-		return vector.Squares(data)
-	case r.isExact:
-		return quantize.SumSquares(r.decode(on, data))
+	if r.coder.Bits != quantize.Lossless {
+		data = quantize.BytesOf(r.decode(on, data))
 	}
-	return r.coder.Bits.Squares(data)
+	return r.measurePlain(data)
+}
+
+func (r ruler) measurePlain(plain []byte) float64 {
+	return vector.Squares(plain, r.first, r.coder.Exact)
+}
+
+func (r ruler) distortion(data []byte) quantize.Distortion {
+	return r.coder.Distortion(data, r.first, r.length)
 }
 
 // measureResult is for a chunk that has just been added, and so has mostly been decoded already.
 func (s *step) measureResult(chunk int, data []byte, u *unpacking) {
-	s.result.errors.note(chunk, s.Layout.Bits, data)
+	ruler := s.rulerOf(chunk, allreduce.ResultCoder(s))
+	s.result.errors.note(chunk, ruler, data)
 	if s.Layout.Bits.IsRate() && s.MeanCoder(0) != allreduce.ResultCoder(s) {
 		s.measureMeans(chunk)
 	}
@@ -147,9 +152,9 @@ func (s *step) measureResult(chunk int, data []byte, u *unpacking) {
 	case u != nil && (u.decodes || u.measures):
 		s.resultSquares.note(chunk, u.squares)
 	case d != nil:
-		s.resultSquares.note(chunk, vector.Squares(d.last))
+		s.resultSquares.note(chunk, ruler.measurePlain(d.last))
 	default:
-		s.resultSquares.note(chunk, s.rulerOf(chunk, allreduce.ResultCoder(s)).measure(&s.bench, data))
+		s.resultSquares.note(chunk, ruler.measure(&s.bench, data))
 	}
 }
 

@@ -114,7 +114,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	if c.inflow.copy == nil {
 		c.inflow = m.cache.inflow // each is timed on its own, as several may be under way, but begins as the last one went
 	}
-	f.ration(now, c.MostRate/float64(c.result.layout.Size(0)))
+	f.ration(now, c.MostRate/float64(c.result.layout.UsualSize()))
 	f.batch = c.inflow.batch(now, c, f.senders())
 	m.cache.inflow.chunksPerS = c.inflow.chunksPerS
 	m.cache.ask(now, &c.Outcome)

@@ -136,7 +136,7 @@ func (s *step) shorten(stream *stream, f *wire.Frame) {
 		if !sound {
 			return
 		}
-		correction = s.Layout.Bits.AppendCorrection(nil, old, f.Payload)
+		correction = allreduce.ResultCoder(s).AppendCorrection(nil, old, f.Payload, s.Layout.Start(chunk), s.Layout.Length(chunk))
 		if s.store.Put(key, correction, vector.Checksum(correction)) == nil {
 			d.corrections.Add(chunk)
 		}
@@ -154,7 +154,8 @@ func (s *step) correct(f *wire.Frame) {
 		if d.number() != f.Group || !d.usable.Has(chunk) {
 			continue
 		}
-		if data, sound := d.chunk(chunk, nil); sound && d.layout.Bits.Correct(data, f.Payload) && vector.Checksum(data) == f.Checksum {
+		data, sound := d.chunk(chunk, nil)
+		if sound && allreduce.ResultCoder(s).Correct(data, f.Payload, d.layout.Start(chunk), d.layout.Length(chunk)) && vector.Checksum(data) == f.Checksum {
 			f.Payload = data
 		} else {
 			d.usable.Remove(chunk)

@@ -32,6 +32,7 @@ type Input struct {
 // An Inspector prepares one hand-in.
 type Inspector struct {
 	layout    vector.Layout
+	exact     quantize.Span
 	quantizes bool
 	bounds    *pb.Bounds
 
@@ -42,7 +43,7 @@ type Inspector struct {
 
 // Inspector returns the one for the member's stage. It must have a schedule.
 func (m *Member) Inspector() Inspector {
-	i := Inspector{layout: m.step.Layout.Plain(), quantizes: m.step.isQuantized(), bounds: m.step.Bounds}
+	i := Inspector{layout: m.step.Layout.Plain(), exact: m.step.Layout.Exact, quantizes: m.step.isQuantized(), bounds: m.step.Bounds}
 	for _, h := range m.handIns {
 		i.made = append(i.made, h.Input)
 	}
@@ -115,7 +116,7 @@ func (i Inspector) checkSize(sizeBytes int64) error {
 // checkValues takes a chunk of float32 values, and notes the sum of their squares.
 func (i Inspector) checkValues(chunk int, data []byte, squares []float64) error {
 	const advice = "skip this step, or hand it in with weight 0"
-	squares[chunk] = vector.Squares(data)
+	squares[chunk] = vector.Squares(data, i.layout.Start(chunk), i.exact)
 	switch {
 	case !(squares[chunk] <= math.MaxFloat64):
 		return fmt.Errorf("value %d is NaN or infinite: %s", i.layout.Start(chunk)+vector.FirstNonFinite(data), advice)

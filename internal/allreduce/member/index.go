@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A digest is the hash of its vector's chunks' hashes. That list is the index. A fetcher that has it, and has checked it
@@ -43,7 +44,7 @@ func indexName(of vector.Digest) vector.Digest {
 func (c *Copy) Index() {
 	r := c.result
 	chunks := r.layout.Chunks()
-	layout := vector.LayoutOfBytes(int64(chunks*len(vector.Digest{})), r.layout.ChunkValues, 0)
+	layout := vector.LayoutOfBytes(int64(chunks*len(vector.Digest{})), r.layout.ChunkValues, 0, quantize.Span{})
 	if isWorthIt := chunks > 1 && 4*layout.Bytes() < r.layout.Bytes(); isWorthIt && chunks <= mostIndexedChunks {
 		c.index = newCopy(r.step, indexName(vector.Digest(c.Receipt.Digest)), &indexFile{}, layout, vector.NewFingerprint(layout), nil)
 	}

@@ -16,7 +16,7 @@ func (s *step) spellOut(pace *pb.Pace) *pb.Pace {
 	for _, flow := range pace.Flows {
 		named[int(flow.GetSeat())] = true
 	}
-	resultBytes := s.Layout.Size(0)
+	resultBytes := s.Layout.UsualSize()
 	pace = pb.ShallowCopy(pace)
 	pace.Flows = slices.Clone(pace.Flows)
 	for seat, stream := range s.streams {
@@ -40,7 +40,7 @@ func (s *step) lastPartsBytes(t *stream, last int) int {
 		return last * s.member.FrameBytes()
 	}
 	all := float64(t.theirs.CountWithout() + t.ownCopies.CountWithout())
-	return int(all * coding.Sum(1-float64(last)/all, func(bits quantize.Bits) float64 { return float64(s.Layout.In(bits).Size(0)) }))
+	return int(all * coding.Sum(1-float64(last)/all, func(bits quantize.Bits) float64 { return float64(s.Layout.In(bits).UsualSize()) }))
 }
 
 // exchangesWith reports whether the schedule has anything travel between this peer and a neighbour, either way.

@@ -121,7 +121,7 @@ func keepsSeats(last, next *allreduce.Schedule) bool {
 			return false
 		}
 	}
-	return last.Layout.Plain() == next.Layout.Plain() && (last.ResultBits == 0) == (next.ResultBits == 0) &&
+	return last.Layout.Plain() == next.Layout.Plain() && last.Layout.Exact == next.Layout.Exact && (last.ResultBits == 0) == (next.ResultBits == 0) &&
 		last.Stage == next.Stage && len(last.Seats) <= len(next.Seats)
 }
 

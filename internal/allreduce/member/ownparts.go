@@ -35,7 +35,7 @@ func (o ownChunk) code(b *bench, buffer []byte) ([]byte, bool) {
 // noteCoded takes the outcome of that.
 func (s *step) noteCoded(o ownChunk, part []byte, ok bool) {
 	if ok {
-		s.ownErrors.note(o.chunk, o.coder.Bits, part)
+		s.ownErrors.note(o.chunk, s.rulerOf(o.chunk, o.coder), part)
 	} else {
 		o.input.refused = errInputChanged.Error()
 	}

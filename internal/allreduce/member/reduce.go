@@ -197,7 +197,7 @@ func (s *step) finish(chunk int, tag uint64, data, again []byte, u *unpacking) b
 		return false
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
-	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data) {
+	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data, s.Layout.Start(chunk), s.Layout.Length(chunk)) {
 		s.measureResult(chunk, data, u)
 	}
 	s.sampleResult(chunk, data)

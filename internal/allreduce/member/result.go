@@ -178,7 +178,7 @@ func (r Reading) Decode(layout vector.Layout, coder quantize.Coding, output io.W
 func (r Reading) Measure(layout vector.Layout, coder quantize.Coding) (damaged []int, squares float64) {
 	byChunk := make([]float64, layout.Chunks())
 	damaged, _ = r.each(layout, func(decoder *vector.Decoder, chunk int, coded []byte) error {
-		byChunk[chunk] = vector.Squares(decoder.Decode(chunk, coded, coder))
+		byChunk[chunk] = vector.Squares(decoder.Decode(chunk, coded, coder), layout.Start(chunk), layout.Exact)
 		return nil
 	})
 	for _, sum := range byChunk {

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // In a training run owners measure the members' parts, and members measure the owners' results. But for the norms, each draws
@@ -42,6 +43,13 @@ func (s *step) buffer(which, chunk int) []float32 {
 	return s.sample.values[which][:s.Layout.Length(chunk)]
 }
 
+// decodeGradient fills values with a chunk's, but for the exact ones, which are no gradient, and of which the guard sees nothing.
+func (s *step) decodeGradient(values []float32, coder quantize.Coding, chunk int, data []byte) bool {
+	ok := coder.Decode(values, data, s.Layout.Start(chunk))
+	clear(s.Layout.Exact.Of(values, s.Layout.Start(chunk)))
+	return ok
+}
+
 // sampleParts is for a chunk that this peer has just reduced.
 func (s *step) sampleParts(group, chunk int) {
 	if !s.Guarded || !s.sample.has(chunk, len(s.dutyOrder), leastOwnedSample) {
@@ -54,7 +62,7 @@ func (s *step) sampleParts(group, chunk int) {
 				continue
 			}
 			part, ok := s.part(seat, chunk, s.scratch)
-			if ok && s.PartCoder(seat, chunk).Decode(values, part, s.Layout.Start(chunk)) && !yield(seat, values) {
+			if ok && s.decodeGradient(values, s.PartCoder(seat, chunk), chunk, part) && !yield(seat, values) {
 				return
 			}
 		}
@@ -83,9 +91,10 @@ func (s *step) sampleResult(chunk int, data []byte) {
 		return
 	}
 	s.plain = slices.Grow(s.plain[:0], s.input.layout.Size(chunk))
-	own, ok := s.input.read(chunk, s.plain)
-	if result := s.buffer(0, chunk); ok && allreduce.ResultCoder(s).Decode(result, data, s.Layout.Start(chunk)) {
-		s.sample.AddResult(share, vector.Floats(s.buffer(1, chunk), own), result)
+	plain, ok := s.input.read(chunk, s.plain)
+	own, result := s.buffer(0, chunk), s.buffer(1, chunk)
+	if ok && s.decodeGradient(own, quantize.Plain, chunk, plain) && s.decodeGradient(result, allreduce.ResultCoder(s), chunk, data) {
+		s.sample.AddResult(share, own, result)
 	}
 }
 
@@ -110,12 +119,12 @@ func (s *step) hasOwnValues() bool { return s.IsMember(s.me) && s.input != nil &
 func (s *step) residuals(drawn []uint32) (residuals []float32) {
 	for _, number := range drawn {
 		chunk := int(number)
-		own, result, first := s.buffer(0, chunk), s.buffer(1, chunk), s.Layout.Start(chunk)
+		own, result := s.buffer(0, chunk), s.buffer(1, chunk)
 		data, ok := s.ownPart(chunk, s.scratch[:0])
-		if !ok || !s.PartCoder(s.me, chunk).Decode(own, data, first) {
+		if !ok || !s.decodeGradient(own, s.PartCoder(s.me, chunk), chunk, data) {
 			return nil
 		}
-		if data, ok = s.result.read(chunk, s.scratch[:0]); !ok || !allreduce.ResultCoder(s).Decode(result, data, first) {
+		if data, ok = s.result.read(chunk, s.scratch[:0]); !ok || !s.decodeGradient(result, allreduce.ResultCoder(s), chunk, data) {
 			return nil
 		}
 		if residuals, ok = guard.AppendResidual(residuals, s.result.digest, own, result); !ok {

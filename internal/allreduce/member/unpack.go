@@ -34,7 +34,7 @@ func (u *unpacking) run(j *Job, data []byte) {
 	switch {
 	case u.decodes:
 		plain := append(j.room(u.length*vector.ValueBytes), quantize.BytesOf(u.decode(&j.bench, data))...)
-		u.decoded, u.squares = newDecodedChunk(plain, u.first), vector.Squares(plain)
+		u.decoded, u.squares = newDecodedChunk(plain, u.first), u.measurePlain(plain)
 	case u.measures:
 		u.squares = u.measure(&j.bench, data)
 	}

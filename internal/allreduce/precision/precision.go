@@ -71,7 +71,7 @@ type Choice struct {
 
 // FrameBytes is what one chunk of a layout puts on a link.
 func FrameBytes(layout vector.Layout, bits quantize.Bits) float64 {
-	return float64(layout.In(bits).Size(0) + frameBytes)
+	return float64(layout.In(bits).UsualSize() + frameBytes)
 }
 
 // Spared is the share of a result that a correction saves, after one of some members has come or gone.

@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 const chunkValues, sizeBytes = 64, 256
@@ -32,7 +33,7 @@ func (f *file) Remove()                                 { f.removed = true }
 // filled returns a whole file that repeats a number.
 func filled(stage uint32, step, number uint64) (*pb.Snapshot, member.File, vector.Fingerprint, vector.Set) {
 	f := &file{data: bytes.Repeat(binary.LittleEndian.AppendUint64(nil, number), sizeBytes/8)}
-	fingerprint := testkit.Must(vector.Scan(f, vector.LayoutOfBytes(sizeBytes, chunkValues, 0), func(int, []byte) error { return nil }))
+	fingerprint := testkit.Must(vector.Scan(f, vector.LayoutOfBytes(sizeBytes, chunkValues, 0, quantize.Span{}), func(int, []byte) error { return nil }))
 	digest, all := fingerprint.Digest(), vector.Set{}
 	all.Add(0)
 	return &pb.Snapshot{Stage: stage, Step: step, Digest: digest[:], SizeBytes: sizeBytes}, f, fingerprint, all

@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A Deposit is the result of a step that fewer than three peers can keep, which is fetched before its commit. It counts
@@ -64,13 +64,9 @@ type Work struct {
 
 // HoldDeposit takes a file, which has the given chunks. Deposited must follow.
 func (a *Archive) HoldDeposit(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Deposit {
-	d := &Deposit{Snapshot: of, File: file, lent: &lentFile{File: file}, layout: a.layout(of)}
+	d := &Deposit{Snapshot: of, File: file, lent: &lentFile{File: file}, layout: allreduce.LayoutOfFile(of, a.chunkValues)}
 	d.copy = a.member.AddCopy(of.Step, vector.Digest(of.Digest), d.lent, d.layout, fingerprint, chunks)
 	return d
-}
-
-func (a *Archive) layout(of *pb.Snapshot) vector.Layout {
-	return vector.LayoutOfBytes(int64(of.SizeBytes), a.chunkValues, quantize.Bits(of.ResultBits))
 }
 
 // Deposited takes whether a deposit would survive a loss of power.
@@ -110,7 +106,7 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 		if err != nil {
 			return work, err
 		}
-		s.fetching = a.HoldDeposit(offer, file, vector.NewFingerprint(a.layout(offer)), nil)
+		s.fetching = a.HoldDeposit(offer, file, vector.NewFingerprint(allreduce.LayoutOfFile(offer, a.chunkValues)), nil)
 	}
 	if s.fetching.copy.Result() == nil {
 		work.Asked, s.fails = a.ask(now, s.fetching, s.advice.Deposit.Holders)

@@ -17,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // Of returns a stage's part of a recipe, or nil.
@@ -97,6 +98,23 @@ func UnsentBytes(recipe *pb.Recipe) (most float64) {
 		most = max(most, values*vector.ValueBytes)
 	}
 	return most
+}
+
+// Extras has, by stage, where the extra values are in its vector. A stage without a recipe has none.
+func Extras(run *pb.Settings, recipe *pb.Recipe) []quantize.Span {
+	extras := make([]quantize.Span, run.Stages)
+	for index := range extras {
+		if stage := Of(recipe, uint32(index)); stage.GetExtraValues() > 0 {
+			end := int(count(stage, alignment(run)))
+			extras[index] = quantize.Span{From: end - int(stage.ExtraValues), To: end}
+		}
+	}
+	return extras
+}
+
+// IsLater reports whether a run has had one recipe after another. Either may be nil.
+func IsLater(recipe, other *pb.Recipe) bool {
+	return cmp.Or(cmp.Compare(recipe.GetReplacements(), other.GetReplacements()), len(recipe.GetStages())-len(other.GetStages())) > 0
 }
 
 // fit says why a recipe cannot be the first of its stage, or is nil.

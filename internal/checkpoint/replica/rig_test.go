@@ -17,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 const (
@@ -86,7 +87,7 @@ func (d *disk) SetUndoneAside(i *shelf.Item) {
 
 // filled returns all that a shelf needs to know of a whole file that repeats a number.
 func filled(step, number uint64, sizeBytes int) (*pb.Snapshot, member.File, vector.Fingerprint, vector.Set) {
-	f, layout := &file{data: bytes.Repeat(binary.LittleEndian.AppendUint64(nil, number), sizeBytes/8)}, vector.LayoutOfBytes(int64(sizeBytes), chunkValues, 0)
+	f, layout := &file{data: bytes.Repeat(binary.LittleEndian.AppendUint64(nil, number), sizeBytes/8)}, vector.LayoutOfBytes(int64(sizeBytes), chunkValues, 0, quantize.Span{})
 	fingerprint := testkit.Must(vector.Scan(f, layout, func(int, []byte) error { return nil }))
 	digest, all := fingerprint.Digest(), vector.Set{}
 	all.AddRange(0, layout.Chunks())

@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // serves reports whether the peer gives a stranger the first chunk of a state.
@@ -120,7 +121,7 @@ func TestAResultOfAnotherStageExtendsNoSpan(t *testing.T) {
 		r.disk.Add(r.disk.Hold(filled(1, trueWeights(1), stateBytes)), nil)
 		r.name(1)
 		_, file, fingerprint, _ := filled(2, number, resultBytes)
-		r.disk.member.Restore(2, file, vector.LayoutOfBytes(resultBytes, chunkValues, 0), fingerprint)
+		r.disk.member.Restore(2, file, vector.LayoutOfBytes(resultBytes, chunkValues, 0, quantize.Span{}), fingerprint)
 		if r.wait(time.Second); r.standing().Spans[0].ToStep != reach {
 			t.Errorf("with the result %d, its spans are %v", number, r.standing().Spans)
 		}

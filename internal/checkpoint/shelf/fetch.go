@@ -193,8 +193,8 @@ func (s *Shelf) FetchResults(now time.Time, from, to uint64) (reached uint64, er
 }
 
 func (s *Shelf) newResult(r *pb.Receipt) (*Item, error) {
-	layout := allreduce.LayoutOf(r, s.chunkValues)
-	wanted := &pb.Snapshot{Stage: r.Stage, Step: r.Step, History: r.History, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), ResultBits: r.ResultBits}
+	wanted, layout := allreduce.SnapshotOf(r, s.chunkValues), allreduce.LayoutOf(r, s.chunkValues)
+	wanted.History = r.History
 	file, err := s.host.NewResult(wanted, r)
 	if err != nil {
 		return nil, err

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A Host is the peer that a shelf is part of.
@@ -146,7 +146,7 @@ func (s *Shelf) keepAfter() uint64 {
 }
 
 func (s *Shelf) layout(of *pb.Snapshot) vector.Layout {
-	return vector.LayoutOfBytes(int64(of.SizeBytes), s.chunkValues, quantize.Bits(of.ResultBits))
+	return allreduce.LayoutOfFile(of, s.chunkValues)
 }
 
 // Hold takes a state's file, which has the given chunks. Add, Resume or Drop must follow.

@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A stage's work touches only that stage and the volunteers that it seats, and reads what no stage's work changes.
@@ -31,6 +32,7 @@ type commons struct {
 	chunkValues int
 	largeStage  int
 	unsentBytes float64
+	extras      []quantize.Span // by stage
 
 	estimator *estimator.Estimator
 	registrar *registrar.Registrar

@@ -17,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/routes"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // TickEvery is how often Tick should be called.
@@ -29,6 +30,8 @@ type Config struct {
 	Epoch       uint64
 	// UnsentBytes is recipe.UnsentBytes of the run's recipe.
 	UnsentBytes float64
+	// Extras is recipe.Extras of it.
+	Extras []quantize.Span
 	// Plans are in order. They include every plan that is, or will be, in force for an undecided step.
 	Plans []*pb.Plan
 	// LastReceipts has each stage's last receipt, or nil.
@@ -97,7 +100,7 @@ func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{abreast: config.Abreast, relay: routes.Relay{Rate: config.RelayRate}}
 	c.commons = &commons{
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: plans.Open(config.Plans), surveyor: survey.NewSurveyor(), chunkValues: config.ChunkValues,
-		layout: allreduce.LayoutOf(config.Settings, config.ChunkValues), unsentBytes: config.UnsentBytes,
+		layout: allreduce.LayoutOf(config.Settings, config.ChunkValues), unsentBytes: config.UnsentBytes, extras: config.Extras,
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
 	}

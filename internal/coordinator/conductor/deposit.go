@@ -34,8 +34,7 @@ func (s *stage) makesFirst() bool {
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {
-	layout := allreduce.LayoutOf(r, s.chunkValues)
-	source := &pb.Source{Snapshot: &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), ResultBits: uint32(layout.Bits)}}
+	source := &pb.Source{Snapshot: allreduce.SnapshotOf(r, s.chunkValues)}
 	for _, member := range r.Members {
 		if !member.Unconfirmed {
 			source.Holders = append(source.Holders, &pb.Source_Holder{Id: member.Id, Address: s.seatOf[member.Id].address()})

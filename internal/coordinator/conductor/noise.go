@@ -45,6 +45,9 @@ func (s *stage) enforceNoise(now time.Time) bool {
 	if !s.hasTarget() {
 		return true
 	}
+	if s.mustLoseNothing() {
+		return !s.refine(now, s.lossless()) // a conductor of the release before may have begun the round
+	}
 	ofMeans, areMeansKnown := s.meansError()
 	if !s.boundsNoise() {
 		s.measureHardness(ofMeans) // which the guard allows for
@@ -79,11 +82,12 @@ func (s *stage) doWithout(now time.Time, untold []*seat) {
 	}
 }
 
-func (s *stage) refine(now time.Time, next precision.Choice) {
+// refine reports whether the precisions have changed.
+func (s *stage) refine(now time.Time, next precision.Choice) bool {
 	was, seats := s.choice(), len(s.seats)
 	s.recodedAt = now
 	if was.Result == next.Result && slices.EqualFunc(was.Codings[:seats], next.Codings[:seats], slices.Equal) {
-		return
+		return false
 	}
 	s.round.Refine(next.Result, next.Codings)
 	s.noteResultBits(was.Result)
@@ -93,4 +97,5 @@ func (s *stage) refine(now time.Time, next precision.Choice) {
 			seat.wasHeld = seat.wasHeld || s.started() // so it has time to send again
 		}
 	}
+	return true
 }

@@ -28,6 +28,8 @@ func (s *stage) recode(now time.Time, due bool) {
 	stale := s.isStale()
 	switch since := now.Sub(s.recodedAt); {
 	case !s.hasTarget():
+	case s.mustLoseNothing():
+		s.refine(now, s.lossless())
 	case s.boundsNoise():
 		s.recodeWithinNoise(now, due)
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
@@ -113,7 +115,7 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{
-		Situation: s.besideParcels(s.situation(now)), Vector: s.layout, Target: controls.TargetS(s.settings, s.plan), Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
+		Situation: s.besideParcels(s.situation(now)), Vector: s.vector(), Target: controls.TargetS(s.settings, s.plan), Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
 		Excess: s.excess(), Overlaps: s.overlaps(),
 	}
 	p.Period = s.period().Seconds()
@@ -227,7 +229,7 @@ func (s *stage) frameBytes(bits quantize.Bits) float64 {
 	if bits == 0 {
 		return float64(s.layout.Size(0))
 	}
-	return precision.FrameBytes(s.layout, bits)
+	return precision.FrameBytes(s.vector(), bits)
 }
 
 // resultsBytes is the size of so many results or means.
@@ -258,8 +260,11 @@ func (s *stage) spared() float64 { return precision.Spared(s.round.ResultBits(),
 
 // leastBytes is the size of the vector at its coarsest: as a contribution, or as the result.
 func (s *stage) leastBytes(way way) float64 {
-	if s.hasTarget() && way == outbound {
-		return float64(s.layout.In(allreduce.LeastPartBits).Bytes())
+	if s.mustLoseNothing() {
+		return float64(s.layout.Plain().Bytes())
 	}
-	return float64(s.layout.Bytes())
+	if s.hasTarget() && way == outbound {
+		return float64(s.vector().In(allreduce.LeastPartBits).Bytes())
+	}
+	return float64(s.vector().Bytes())
 }

@@ -128,7 +128,7 @@ func (s *stage) membership() *pb.Membership {
 	schedule := s.schedule
 	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Passages: each(s.crews(), (*crew.Crew).ToRecord), Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
-		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors, Seats: each(s.peers, (*seat).message),
+		Values: schedule.Values, ResultBits: schedule.ResultBits, Exact: schedule.Exact, Slices: schedule.Slices, Mirrors: schedule.Mirrors, Seats: each(s.peers, (*seat).message),
 	}}
 	var bound vector.Set
 	for _, seat := range s.seats {

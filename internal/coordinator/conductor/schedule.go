@@ -25,6 +25,7 @@ func (s *stage) announce(now time.Time) {
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(), AwaitsMore: s.holdsMeansBack(),
 		Edition: s.plan.Controls.GetEdition(), Changing: controls.IsChanging(s.plan.Controls),
 		LearningRateFactor: s.plan.Controls.GetLearningRateFactor(), NeedsLoss: s.needsLoss(), Protocol: uint32(controls.Level(s.plan.Controls)),
+		Exact:    allreduce.SpanMessage(s.exact()),
 		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),
 	}
 	s.share(func(all *shared) {

@@ -180,7 +180,7 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	if m == nil || m.Attempt > mostAttempts || len(m.Seats) < len(s.seats) {
 		return false
 	}
-	isCodedAlike := m.Values == uint64(s.layout.Values) && (m.ResultBits > 0) == s.hasTarget()
+	isCodedAlike := m.Values == uint64(s.layout.Values) && (m.ResultBits > 0) == s.hasTarget() && allreduce.ReadSpan(m.Exact) == s.exact()
 	isSame := func(seat *seat, was *pb.Seat) bool {
 		return was.GetId() == seat.id && int(was.GetGroup()) == seat.group
 	}
@@ -194,7 +194,7 @@ func (s *stage) isAt(plan uint64, index uint32, step uint64) bool {
 func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	record := s.legacy.membership
 	closed := record.GetClosed() && record.Schedule.Attempt == schedule.Attempt
-	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits, Refined: s.boundsNoise()}
+	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits, Refined: s.boundsNoise() || s.mustLoseNothing()}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
 		reason := was.Drop.GetReason()

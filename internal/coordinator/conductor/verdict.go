@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -48,7 +49,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	pipeline := controls.PipelineAt(s.settings, s.plan, s.step)
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
-		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
+		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)), Exact: allreduce.SpanMessage(s.exact()),
 		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Rollbacks: s.last.GetRollbacks(), Scale: s.last.GetScale(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 		FactorAnnounced: s.plan.Controls.GetLearningRateFactor() != 0,

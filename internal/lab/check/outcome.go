@@ -61,7 +61,7 @@ func among[T any](all, shown []T, isOwn func(T) bool) (kept []T) {
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values && a.Count == b.Count && a.Weight == b.Weight &&
 		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
-		a.ResultBits == b.ResultBits && a.ResultRate == b.ResultRate &&
+		a.ResultBits == b.ResultBits && a.ResultRate == b.ResultRate && reflect.DeepEqual(a.Exact, b.Exact) &&
 		reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) && slices.Equal(a.Suspended, b.Suspended) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
@@ -110,6 +110,13 @@ func (r *round) checkAverage() {
 	if !slices.ContainsFunc(inputs, func(in input) bool { return in.weight > 0 }) {
 		r.violate(WrongResult, "the round committed, but no member has a weight above 0")
 		return
+	}
+	var extra *trainer.Span // by the scenario, so that no receipt excuses itself
+	if r.Work.ExtraFrom > 0 {
+		extra = &trainer.Span{From: r.Work.ExtraFrom, To: r.Work.Values()}
+	}
+	if !reflect.DeepEqual(r.receipt.Exact, extra) {
+		r.violate(WrongResult, "the receipt calls %v exact, and the extra values are %v", r.receipt.Exact, extra)
 	}
 	var digest, hash string
 	if r.Work.IsLossy() {

@@ -56,7 +56,7 @@ func codingsOf(receipt *trainer.Receipt, values uint64) *reference.Receipt {
 // codedAverage is average for a run with a target. The inputs are those of the receipt's members, in order.
 func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 	codings := codingsOf(r.receipt, r.Work.Values())
-	codings.HasTarget = r.Work.TargetS > 0
+	codings.HasTarget, codings.Exact = r.Work.TargetS > 0, reference.Span{From: int(r.Work.TensorValues()), To: int(r.Work.Values())}
 	if err := codings.Validate(); err != nil {
 		return "", "", err
 	}

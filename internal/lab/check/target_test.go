@@ -26,6 +26,9 @@ func newCodedRecord(t *testing.T, absent map[uint64][]string, changes ...func(*s
 	receipt := r.event(history.Reply, "uni-0", 1).Receipt
 	receipt.ResultBits, receipt.ResultRate = 4, 4
 	codings := reference.Receipt{Step: 1, Values: values, ChunkValues: reference.ChunkValues, ResultBits: reference.RateBase + 64}
+	if from := r.Work.ExtraFrom; from > 0 {
+		receipt.Exact, codings.Exact = &trainer.Span{From: from, To: values}, reference.Span{From: int(from), To: values}
+	}
 	for i := range receipt.Members {
 		m := &receipt.Members[i]
 		m.Coding = []trainer.Range{{Bits: 7, Rate: 7}, {FromTurn: 1 << 31, Bits: 2, Rate: 2}}
@@ -72,6 +75,7 @@ func TestAReceiptMustTellTheTrueCodings(t *testing.T) {
 		"a member had other bits":      func(c *trainer.Receipt) { c.Members[0].Coding[0].Rate = 6.5 },
 		"some values had no bits":      func(c *trainer.Receipt) { c.Members[0].Coding[1] = trainer.Range{FromTurn: 1 << 31} },
 		"a member has no coding":       func(c *trainer.Receipt) { c.Members[0].Coding = nil },
+		"some values were exact":       func(c *trainer.Receipt) { c.Exact = &trainer.Span{From: 128, To: 256} },
 		"the result had other bits":    func(c *trainer.Receipt) { c.ResultRate = 5 },
 		"the result had too few":       func(c *trainer.Receipt) { c.ResultRate = 3 },
 	} {
@@ -79,6 +83,23 @@ func TestAReceiptMustTellTheTrueCodings(t *testing.T) {
 		lie(r.event(history.Reply, "uni-0", 1).Receipt)
 		if !slices.ContainsFunc(r.judge(t).Violations, func(v check.Violation) bool { return v.Rule == check.WrongResult }) {
 			t.Errorf("the judge does not notice that %s", name)
+		}
+	}
+}
+
+func TestExtraValuesMustBeExactWhateverTheReceiptSays(t *testing.T) {
+	const from = 3*reference.ChunkValues - 128
+	isWrong := func(r *record) bool {
+		return slices.ContainsFunc(r.judge(t).Violations, func(v check.Violation) bool { return v.Rule == check.WrongResult })
+	}
+	if isWrong(newCodedRecord(t, nil, func(s *scenario.Scenario) { s.Work.ExtraFrom = from })) {
+		t.Error("the judge objects to exact ones")
+	}
+	for _, claim := range []*trainer.Span{nil, {From: from, To: 5 * reference.ChunkValues}} {
+		r := newCodedRecord(t, nil)
+		r.Work.ExtraFrom, r.event(history.Reply, "uni-0", 1).Receipt.Exact = from, claim
+		if !isWrong(r) {
+			t.Errorf("the judge passes coded ones, with %v called exact", claim)
 		}
 	}
 }

@@ -18,6 +18,7 @@ type Receipt struct {
 	Step, Stage         uint64
 	Values, ChunkValues int
 	ResultBits          int
+	Exact               Span
 	Members             []Member
 	// HasTarget is false in a run with a bound on its noise.
 	HasTarget bool
@@ -100,6 +101,7 @@ type Piece struct {
 	Chunks [][]byte
 	Plain  []byte
 	// Squares is the squared norm of the exact average, and Error the result's squared distance from that.
+	// Neither counts the receipt's exact values.
 	Squares, Error float64
 	// Exact is that average.
 	Exact []float64
@@ -123,7 +125,7 @@ func (r *Receipt) Result(first, length int, inputOf func(member int) []byte) (pi
 			readFloats(values, inputOf(i))
 			exact.add(values, m.Weight)
 			for at := 0; at < length; at += r.ChunkValues {
-				Coding{r.bitsAt(m, first+at), Rotation(r.Step, r.Stage, 0, m.ID)}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, nil)
+				Coding{r.bitsAt(m, first+at), Rotation(r.Step, r.Stage, 0, m.ID), r.Exact}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, nil)
 			}
 			own.add(values, m.Weight)
 		}
@@ -132,7 +134,7 @@ func (r *Receipt) Result(first, length int, inputOf func(member int) []byte) (pi
 		} else if own.total > 0 {
 			own.store(values)
 			for at := 0; at < length; at += r.ChunkValues {
-				Coding{r.linkBits(), Rotation(r.Step, r.Stage, 1, uint64(group))}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, nil)
+				Coding{r.linkBits(), Rotation(r.Step, r.Stage, 1, uint64(group)), r.Exact}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, nil)
 			}
 			stage.add(values, own.total)
 		}
@@ -141,13 +143,15 @@ func (r *Receipt) Result(first, length int, inputOf func(member int) []byte) (pi
 
 	for at := 0; at < length; at += r.ChunkValues {
 		var coded []byte
-		Coding{r.ResultBits, Rotation(r.Step, r.Stage, 2, 0)}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, &coded)
+		Coding{r.ResultBits, Rotation(r.Step, r.Stage, 2, 0), r.Exact}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, &coded)
 		piece.Chunks = append(piece.Chunks, coded)
 	}
 	piece.Plain = appendFloats(nil, values)
 	for i, sum := range exact.sums {
 		want := sum / exact.total
-		exact.sums[i] = want
+		if exact.sums[i] = want; r.Exact.has(first + i) {
+			continue
+		}
 		piece.Squares += want * want
 		piece.Error += (float64(values[i]) - want) * (float64(values[i]) - want)
 	}

@@ -2,13 +2,21 @@
 // docs/protocol.md, and shares no code with the product.
 package reference
 
+import "slices"
+
 // Lossless is the bits of a float32.
 const Lossless = 32
 
-// A Coding is the bits of each value, and the rotation.
+// A Span is the values from one index up to, but without, another.
+type Span struct{ From, To int }
+
+func (s Span) has(index int) bool { return s.From <= index && index < s.To }
+
+// A Coding is the bits of each value, the rotation, and the values that are exact.
 type Coding struct {
 	Bits     int
 	Rotation uint64
+	Exact    Span
 }
 
 const golden = 0x9e3779b97f4a7c15
@@ -36,5 +44,11 @@ func (c Coding) Apply(values []float32, first int, coded *[]byte) {
 		}
 		return
 	}
+	from, to := min(len(values), max(0, c.Exact.From-first)), min(len(values), max(0, c.Exact.To-first))
+	exact := slices.Clone(values[from:to])
+	clear(values[from:to])
 	c.applyRate(values, first, coded)
+	if copy(values[from:], exact); coded != nil {
+		*coded = appendFloats(*coded, exact)
+	}
 }

@@ -19,16 +19,19 @@ func bytesOf(values []float32) (data []byte) {
 }
 
 func TestTheExampleOfTheDocument(t *testing.T) {
-	for bits, want := range map[int]string{
-		reference.RateBase + 16: "74e1d24a28a94350 5ab502a601c56be0", reference.RateBase + 64: "296d64e7492fcecc 4f8c0b77b4aee3d0",
+	for coding, want := range map[reference.Coding]string{
+		{Bits: reference.RateBase + 16}:                                            "74e1d24a28a94350 5ab502a601c56be0",
+		{Bits: reference.RateBase + 64}:                                            "296d64e7492fcecc 4f8c0b77b4aee3d0",
+		{Bits: reference.RateBase + 16, Exact: reference.Span{From: 384, To: 456}}: "84162a1f2a176b38 77eb95d1ede1b5f7",
 	} {
+		coding.Rotation = reference.Rotation(7, 3)
 		values, coded := make([]float32, 200), []byte(nil)
 		for i := range values {
 			values[i] = float32(i*i%97-48) / 8
 		}
-		reference.Coding{Bits: bits, Rotation: reference.Rotation(7, 3)}.Apply(values, 256, &coded)
+		coding.Apply(values, 256, &coded)
 		if got := fmt.Sprintf("%.8x %.8x", sha256.Sum256(coded), sha256.Sum256(bytesOf(values))); got != want {
-			t.Errorf("%d bits: got %s, want %s", bits, got, want)
+			t.Errorf("%+v: got %s, want %s", coding, got, want)
 		}
 	}
 }
@@ -56,7 +59,16 @@ func compare(t *testing.T, random *rand.Rand, bits int, values []float32) {
 	coding := reference.Coding{Bits: bits, Rotation: random.Uint64()}
 	product := quantize.Coding{Bits: quantize.Bits(coding.Bits), Rotation: quantize.Rotation(coding.Rotation)}
 	first := quantize.BlockValues * random.IntN(1<<24)
+	compareAt(t, coding, product, first, values)
 
+	from := first + len(values)/3 - bits%2*len(values)/2 // in this chunk, or in the one before
+	coding.Exact = reference.Span{From: from, To: from + len(values)/2 + bits%3*len(values)/3}
+	product.Exact = quantize.Span(coding.Exact)
+	compareAt(t, coding, product, first, values)
+}
+
+func compareAt(t *testing.T, coding reference.Coding, product quantize.Coding, first int, values []float32) {
+	t.Helper()
 	want, wantCoded := slices.Clone(values), []byte(nil)
 	coding.Apply(want, first, &wantCoded)
 	coded, got := product.Encode(nil, values, first), make([]float32, len(values))

@@ -15,14 +15,18 @@ import (
 // The real job begins as an old run goes on from a checkpoint: the starting trainers have its state, a few disks
 // have its file, and whoever joins, restarts or moves must fetch that. See journal/511-what-a-joiner-pays.md.
 
-// giveRecipe has the ledger name first weights, as a real trainer's does.
+// giveRecipe has the ledger name first weights, as a real trainer's does, and know of any extra values.
 func (t *trainee) giveRecipe() {
 	work := t.rig.Scenario.Work
 	var stages []trainer.Recipe
+	var settings map[string]string
+	if work.HasFirstWeights() {
+		settings = map[string]string{"optimizer": "hash"}
+	}
 	for stage := range uint32(work.Stages) {
 		stages = append(stages, trainer.Recipe{
-			Stage: stage, Overlap: work.Overlap, Settings: map[string]string{"optimizer": "hash"},
-			Tensors: []trainer.Tensor{{Name: fmt.Sprint("weights-", stage), Shape: []uint64{work.Values()}}},
+			Stage: stage, Overlap: work.Overlap, Settings: settings,
+			Tensors: []trainer.Tensor{{Name: fmt.Sprint("weights-", stage), Shape: []uint64{work.TensorValues()}}}, ExtraValues: work.Values() - work.TensorValues(),
 		})
 	}
 	for t.awake() {

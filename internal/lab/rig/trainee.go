@@ -74,7 +74,7 @@ func (t *trainee) run() {
 	}
 	t.askForResult(t.step.Load())
 	hasFirstWeights := t.rig.Scenario.Work.HasFirstWeights()
-	if hasFirstWeights {
+	if hasFirstWeights || t.rig.Scenario.Work.ExtraFrom > 0 {
 		t.giveRecipe()
 	}
 	t.showSpeed()

@@ -24,6 +24,14 @@ func (w Work) IsRealJob() bool { return w.MicrobatchTokens > 0 }
 // Otherwise any trainer makes them for nothing, as long as the run is young enough to replay.
 func (w Work) HasFirstWeights() bool { return w.IsRealJob() && w.StateMB > 0 }
 
+// TensorValues is how many of the vector's are not the recipe's extra values.
+func (w Work) TensorValues() uint64 {
+	if w.ExtraFrom > 0 {
+		return w.ExtraFrom
+	}
+	return w.Values()
+}
+
 // HasBarrier reports whether a round opens only when all have the last one's result. Real training has no such thing.
 func (w Work) HasBarrier() bool { return !w.NoBarrier && !w.IsRealJob() }
 

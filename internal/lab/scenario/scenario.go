@@ -128,6 +128,8 @@ type Work struct {
 	UpdateS float64 `yaml:"update_s,omitempty"`
 	// Graphs is of how many microbatches a trainer keeps the forward pass, or nil for all. It computes the others twice.
 	Graphs *int `yaml:"graphs,omitempty"`
+	// ExtraFrom, if above 0, is where the recipe's extra values begin. They are the rest of the vector.
+	ExtraFrom uint64 `yaml:"extra_from,omitempty"`
 }
 
 // A ValueKind says what the trainers' vectors look like.

@@ -115,6 +115,7 @@ func (v *validator) work() {
 	v.require(1 <= w.GroupSize[0] && w.GroupSize[0] <= w.GroupSize[1], "work.group_size", "must be [least, most], from 1 up")
 	v.notNegative("work.pause_s", w.PauseS)
 	v.notNegative("work.state_mb", w.StateMB)
+	v.require(w.ExtraFrom == 0 || (w.ExtraFrom%128 == 0 && w.ExtraFrom < w.Values()), "work.extra_from", "must be a multiple of 128 within the vector")
 	v.between("work.microbatches", float64(w.Microbatches), 0, 1e6)
 	v.between("work.activation_mb", w.ActivationMB, 0, 1e3)
 	v.notNegative("work.compute_s", w.ComputeS)

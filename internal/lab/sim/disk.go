@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -72,7 +73,7 @@ func (f *file) Remove() {
 
 // inspect reads a file as package checkpointstore does: until it is sealed, checksums say which chunks reached the disk.
 func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
-	layout := vector.LayoutOfBytes(int64(len(f.data)), f.machine.w.chunkValues, quantize.Bits(f.archived.GetResultBits()))
+	layout := vector.LayoutOfBytes(int64(len(f.data)), f.machine.w.chunkValues, quantize.Bits(f.archived.GetResultBits()), allreduce.ReadSpan(f.archived.GetExact()))
 	fingerprint = vector.NewFingerprint(layout)
 	for chunk := range layout.Chunks() {
 		data := f.data[layout.Offset(chunk):layout.Offset(chunk+1)]

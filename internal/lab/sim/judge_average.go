@@ -82,6 +82,7 @@ func (j *judge) checkAverage(r *pb.Receipt) {
 	if groups = slices.DeleteFunc(groups, func(terms []weighted) bool { return terms == nil }); len(groups) == 0 {
 		j.violate(rightAverage, "step %d is committed without any weight", r.Step)
 	}
+	j.checkExact(r)
 	var chunks [][]byte
 	var plain []byte
 	if j.w.hasTarget {

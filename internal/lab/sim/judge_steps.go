@@ -50,7 +50,7 @@ func (j *judge) checkAllOrNone(step uint64) {
 			j.violate(allOrNone, "step %d is stored, but not in stage %d", step, stage)
 		}
 		receipts = append(receipts, r)
-		squares += squaresOf(j.results[stepKey{stage, step}])
+		squares += j.gradientSquares(stage, j.results[stepKey{stage, step}])
 	}
 	failed, from := receipts[0].Aborted != "", j.stepBefore(0, step)
 	for _, r := range receipts {

@@ -15,7 +15,7 @@ func (s Story) WithNoise() Story { return s + withNoise }
 func (j *judge) checkNoise(r *pb.Receipt) {
 	var noise, total float64
 	for _, m := range r.Members {
-		squares := m.Weight * m.Weight * squaresOf(j.handInOf(r, m).data)
+		squares := m.Weight * m.Weight * j.gradientSquares(r.Stage, j.handInOf(r, m).data)
 		noise, total = noise+squares*allreduce.ReadCoding(m.Coding).Noise(), total+squares
 	}
 	if noise = (1+noise/total)*(1+quantize.Bits(r.ResultBits).Noise()) - 1; noise > j.w.settings.Noise {

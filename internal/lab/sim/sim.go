@@ -77,6 +77,7 @@ type world struct {
 	runTerms   pb.Terms
 	hasTarget  bool // or a bound on the noise
 	hasNoise   bool
+	hasExtras  bool
 	isLarge    bool
 	isHeavy    bool
 	isFickle   bool
@@ -156,6 +157,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	name, retake := name.cutRetake()
 	name = name.drawTerms(seed)
 	plain, isProduction := strings.CutSuffix(string(name), inProduction)
+	plain, hasExtras := strings.CutSuffix(plain, withExtras)
 	plain, hasGuard := strings.CutSuffix(plain, withGuard)
 	plain, hasEditions := strings.CutSuffix(plain, withEditions)
 	plain, looksAhead := strings.CutSuffix(plain, lookingAhead)
@@ -185,7 +187,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	}
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210, Churn: 670}
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasNoise: hasNoise,
+		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasNoise: hasNoise, hasExtras: hasExtras,
 		hasTarget: hasTarget || hasNoise || story == Gigabytes, isLarge: isLarge, isFickle: isFickle, isHasty: isHasty,
 		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
 	}
@@ -275,7 +277,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 func (w *world) populate(seed uint64) {
 	peers := w.chooseRun(seed)
 	s := w.settings
-	s.Terms = w.runTerms
+	s.Terms, w.layout.Exact = w.runTerms, w.extraOf(0) // links are sized by the layout
 	if w.hasNoise {
 		s.Noise = pick(w.dice, 0.01, 0.05, 0.05, 0.2, 1)
 		w.say("world", "the noise may be %g", s.Noise)

@@ -117,6 +117,7 @@ func (j *judge) codedAverage(r *pb.Receipt) reference.Piece {
 	layout := j.w.layoutOf(r.Stage)
 	codings := reference.Receipt{
 		Step: r.Step, Stage: uint64(r.Stage), Values: layout.Values, ChunkValues: layout.ChunkValues, ResultBits: int(r.ResultBits), HasTarget: !j.w.hasNoise,
+		Exact: reference.Span(j.w.extraOf(r.Stage)),
 	}
 	for _, m := range r.Members {
 		coded := reference.Member{ID: m.Id, Group: int(m.Group), Weight: m.Weight}

@@ -52,6 +52,7 @@ func (w *world) elect() *term {
 	settings := proto.CloneOf(w.settings)
 	settings.Values *= uint64(w.magnified())
 	config := conductor.Config{Settings: settings, ChunkValues: w.chunkValues * w.magnified(), Epoch: t.epoch, Log: t.log(), Record: proto.CloneOf(l.record)}
+	config.Extras = w.extras()
 	if w.isLarge {
 		config.LargeStage = largeStage
 	}
@@ -76,6 +77,9 @@ func (w *world) elect() *term {
 		config.Entries = append(config.Entries, proto.CloneOf(entry))
 	}
 	t.conductor = conductor.New(t.clock(), config)
+	if w.hasExtras { // as a real leader does before its first plan. In other stories that plan may be of level 10.
+		t.conductor.Control(w.controls)
+	}
 	for _, id := range w.revoked {
 		t.conductor.Revoke(id)
 	}

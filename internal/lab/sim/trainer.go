@@ -390,5 +390,5 @@ func (w *world) gradient(stage uint32) []byte {
 		}
 		data = binary.LittleEndian.AppendUint32(data, bits&signAndFraction|(bits&exponents+110<<23))
 	}
-	return data
+	return w.enlargeExtras(stage, data)
 }

@@ -28,6 +28,9 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil, LostMicrobatches: int(r.LostMicrobatches),
 		Deposited: r.Deposited, Cause: r.Cause,
 	}
+	if r.Exact != nil {
+		receipt.Exact = &trainer.Span{From: r.Exact.From, To: r.Exact.To}
+	}
 	for _, repair := range r.Repairs {
 		receipt.Repairs = append(receipt.Repairs, trainer.Repair{
 			ID: identity.FormatID(repair.Id), Name: repair.Name, Fault: Fault(repair.Fault), Microbatches: int(repair.Cells),

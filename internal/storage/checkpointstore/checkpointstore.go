@@ -15,8 +15,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -28,7 +30,8 @@ import (
 
 const (
 	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-history-%x-"
-	bitsFormat    = "%dbit-" // follows it in the name of an archive's quantized result
+	bitsFormat    = "%dbit-"       // follows it in the name of an archive's quantized result
+	exactFormat   = "exact-%d-%d-" // and follows that, if the result has exact values
 	markSuffix    = ".in-use"
 	checksumBytes = 4
 	// A snapshot has 1 TB at most.
@@ -78,8 +81,7 @@ type Contents struct {
 }
 
 func newFile(file *os.File, snapshot *pb.Snapshot) *File {
-	layout := vector.LayoutOfBytes(int64(snapshot.SizeBytes), vector.ChunkValues, quantize.Bits(snapshot.ResultBits))
-	return &File{File: file, Snapshot: snapshot, Layout: layout}
+	return &File{File: file, Snapshot: snapshot, Layout: allreduce.LayoutOfFile(snapshot, vector.ChunkValues)}
 }
 
 func isValid(s *pb.Snapshot) bool {
@@ -89,13 +91,16 @@ func isValid(s *pb.Snapshot) bool {
 
 // ownName fits the names that a store makes, and no others: the folder may also have a person's files.
 // A name without a history is still a snapshot's, and only the ledger can say what it is worth.
-var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-)?(own-|fetched-|(from-[0-9a-f]{1,16}-)?(copied-)?(doubted-)?)\d+$`)
+var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-(exact-\d+-\d+-)?)?(own-|fetched-|(from-[0-9a-f]{1,16}-)?(copied-)?(doubted-)?)\d+$`)
 
 // named returns the snapshot that a file should be, or nil if it is not the store's.
 func named(name string) *pb.Snapshot {
 	s := &pb.Snapshot{}
 	if _, err := fmt.Sscanf(name, nameFormat+bitsFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History, &s.ResultBits); err != nil {
 		s.ResultBits = 0
+	} else if _, rest, has := strings.Cut(name, "bit-exact-"); has {
+		s.Exact = &pb.ValueSpan{}
+		_, _ = fmt.Sscanf("exact-"+rest, exactFormat, &s.Exact.From, &s.Exact.To) // the digest will tell
 	}
 	if !ownName.MatchString(name) || !isValid(s) {
 		return nil
@@ -194,6 +199,9 @@ func nameOf(s *pb.Snapshot, origin Origin) string {
 	if s.ResultBits != 0 {
 		name += fmt.Sprintf(bitsFormat, s.ResultBits)
 	}
+	if s.ResultBits != 0 && s.Exact != nil {
+		name += fmt.Sprintf(exactFormat, s.Exact.From, s.Exact.To)
+	}
 	if origin == Own {
 		return name + ownInName
 	}
@@ -247,7 +255,7 @@ func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 	if _, err := f.File.WriteAt(chunk[:min(int64(len(chunk)), f.size()-offset)], offset); err != nil {
 		return 0, err
 	}
-	index := offset / f.Layout.Offset(1) // the size of a whole chunk
+	index := int64(f.Layout.ChunkAt(offset))
 	_, err := f.File.WriteAt(binary.LittleEndian.AppendUint32(nil, vector.Checksum(chunk)), f.size()+checksumBytes*index)
 	return len(chunk), err
 }
@@ -305,7 +313,7 @@ func (f *File) IsUnsealed() bool {
 // readWritten finds the chunks of an unsealed file that fit their checksums. It reads none that was never written.
 func (f *File) readWritten(c *Contents) error {
 	checksums := bufio.NewReader(io.NewSectionReader(f.File, f.size(), int64(checksumBytes*f.Layout.Chunks())))
-	buffer := make([]byte, f.Layout.Size(0))
+	var data []byte
 	var encoded [checksumBytes]byte
 	for chunk := range f.Layout.Chunks() {
 		if _, err := io.ReadFull(checksums, encoded[:]); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -313,10 +321,11 @@ func (f *File) readWritten(c *Contents) error {
 		} else if err != nil {
 			return err
 		}
-		checksum, data := binary.LittleEndian.Uint32(encoded[:]), buffer[:f.Layout.Size(chunk)]
+		checksum := binary.LittleEndian.Uint32(encoded[:])
 		if checksum == 0 {
 			continue
 		}
+		data = slices.Grow(data[:0], f.Layout.Size(chunk))[:f.Layout.Size(chunk)]
 		if _, err := f.ReadAt(data, f.Layout.Offset(chunk)); err != nil {
 			return err
 		}
@@ -359,7 +368,7 @@ func (c *checkedFile) ReadAt(b []byte, offset int64) (n int, _ error) {
 		if at >= c.size() {
 			return n, io.EOF
 		}
-		if chunk := int(at / c.Layout.Offset(1)); chunk != c.chunk {
+		if chunk := c.Layout.ChunkAt(at); chunk != c.chunk {
 			c.chunk, c.data = -1, make([]byte, c.Layout.Size(chunk))
 			if _, err := c.File.ReadAt(c.data, c.Layout.Offset(chunk)); err != nil {
 				return n, fmt.Errorf("%s can no longer be read: %s", c.Name(), err.Error()) // an early end must not pass for the tensor's

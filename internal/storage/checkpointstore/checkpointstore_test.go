@@ -9,11 +9,13 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 func check(t *testing.T, err error) {
@@ -115,5 +117,34 @@ func TestAHalfFetchedFileIsReadOnlyWhereItWasWritten(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if took := after.TotalAlloc - before.TotalAlloc; took > 10e6 || contents.Chunks.CountWithout() != 1 {
 		t.Errorf("finding %d chunks takes %d bytes", contents.Chunks.CountWithout(), took)
+	}
+}
+
+func TestAResultWithExactValuesIsFetchedInItsOwnChunksAcrossARestart(t *testing.T) {
+	receipt := &pb.Receipt{Step: 7, Values: 70_000, ResultBits: uint32(quantize.OneBit), Exact: &pb.ValueSpan{From: 16_000, To: 40_000}}
+	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
+	data := make([]byte, layout.Bytes())
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	fingerprint, err := vector.Scan(bytes.NewReader(data), layout, func(int, []byte) error { return nil })
+	check(t, err)
+	digest := fingerprint.Digest()
+	receipt.Digest = digest[:]
+
+	v := checkpointstore.Store{Dir: t.TempDir()}
+	file, err := v.Create(allreduce.SnapshotOf(receipt, vector.ChunkValues))
+	check(t, err)
+	defer file.Close()
+	for chunk := range layout.Chunks() {
+		_, err := file.WriteAt(data[layout.Offset(chunk):layout.Offset(chunk+1)], layout.Offset(chunk))
+		check(t, err)
+		if _, contents := reopen(t, v); contents.Chunks.CountWithout() != chunk+1 {
+			t.Fatalf("of %d chunks, %d are found", chunk+1, contents.Chunks.CountWithout())
+		}
+	}
+	check(t, file.Seal())
+	found, contents := reopen(t, v)
+	read := make([]byte, len(data))
+	if _, err := found.Checked(contents).ReadAt(read, 0); err != nil || !contents.Sound || !bytes.Equal(read, data) {
+		t.Errorf("%s does not read back: %v", found.Name(), err)
 	}
 }

@@ -6,7 +6,10 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
+
+var coded = plain(4).Quantized(quantize.Lossless)
 
 func TestACodedResultReachesTheDiskOnlyIfItIsKeptOrTheMemoryIsUsedUp(t *testing.T) {
 	store, _, err := resultstore.Open(t.TempDir())
@@ -18,12 +21,12 @@ func TestACodedResultReachesTheDiskOnlyIfItIsKeptOrTheMemoryIsUsedUp(t *testing.
 			t.Fatalf("the folder has %d files, want %d", got, want)
 		}
 	}
-	testkit.Must(store.New(1, 4, 4)).Remove()
-	kept := testkit.Must(store.New(2, 4, 4))
+	testkit.Must(store.New(1, coded)).Remove()
+	kept := testkit.Must(store.New(2, coded))
 	testkit.Must(kept.WriteAt([]byte("mean"), 0))
-	testkit.Must(store.New(3, 4, 4))
+	testkit.Must(store.New(3, coded))
 	wantFiles(0)
-	testkit.Must(store.New(4, 4, 4))
+	testkit.Must(store.New(4, coded))
 	wantFiles(1)
 
 	testkit.Check(t, kept.Keep())
@@ -39,7 +42,7 @@ func TestAResultCanBeLookedAtWhileItMovesToTheDisk(t *testing.T) {
 	store, _, err := resultstore.Open(t.TempDir())
 	testkit.Check(t, err)
 	store.MemoryBytes = 8
-	file, named := testkit.Must(store.New(1, 4, 4)), make(chan string)
+	file, named := testkit.Must(store.New(1, coded)), make(chan string)
 	go func() {
 		_, _ = file.Stat()
 		named <- file.Name()

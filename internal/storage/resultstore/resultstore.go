@@ -1,6 +1,6 @@
 // Package resultstore keeps results as files, which trainers read and keepers sync.
 //
-// A file's name says only which step it was for, and in how many bits if it is quantized.
+// A file's name says only which step it was for, and if it is quantized, in how many bits and with which exact values.
 // After a restart nothing is believed of it but its digest.
 package resultstore
 
@@ -22,13 +22,13 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-const quantizedName = "step-%d-%dbit-"
+const quantizedName, exactName = "step-%d-%dbit-", "exact-%d-%d-"
 
 // Suffix ends the name of every file that the peer makes in the folder, which may also have a person's.
 const Suffix = ".swarmweave"
 
 var (
-	resultName = regexp.MustCompile(`^step-\d+-(\d+bit-)?\d+\.swarmweave$`)
+	resultName = regexp.MustCompile(`^step-\d+-(\d+bit-(exact-\d+-\d+-)?)?\d+\.swarmweave$`)
 	litterName = regexp.MustCompile(`^(scratch|spill)-\d+\.swarmweave$`)
 )
 
@@ -62,6 +62,7 @@ type File struct {
 	quick.File
 	Step  uint64
 	bits  quantize.Bits
+	exact quantize.Span
 	spare bool
 	path  string // of one from an earlier life
 	store *Store // nil for scratch
@@ -96,6 +97,8 @@ func Open(dir string) (*Store, []*File, error) {
 			if _, err := fmt.Sscanf(entry.Name(), quantizedName, &f.Step, &f.bits); err != nil {
 				f.bits = 0
 			}
+			// Most names have none.
+			_, _ = fmt.Sscanf(entry.Name(), quantizedName+exactName, &f.Step, new(int), &f.exact.From, &f.exact.To)
 			f.File.File, _ = reopen(f.path) // Inspect tries again
 			files = append(files, f)
 		}
@@ -114,12 +117,15 @@ func (s *Store) HasSlack() bool {
 }
 
 // New returns an empty result. If the disk has no room it is made in memory, and cannot be synced.
-func (s *Store) New(step uint64, bits quantize.Bits, sizeBytes int64) (f *File, err error) {
+func (s *Store) New(step uint64, layout vector.Layout) (f *File, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	name := fmt.Sprintf("step-%d-", step)
+	name, bits, sizeBytes := fmt.Sprintf("step-%d-", step), layout.Bits, layout.Bytes()
 	if bits != 0 {
 		name = fmt.Sprintf(quantizedName, step, bits)
+	}
+	if bits.IsRate() && layout.Exact.Len() > 0 {
+		name += fmt.Sprintf(exactName, layout.Exact.From, layout.Exact.To)
 	}
 	if isKeeper := s.newest != nil && s.newest.kept.Load(); bits != 0 && !isKeeper { // a keeper's is written as it comes
 		f = s.inMemory(name, sizeBytes)
@@ -229,8 +235,8 @@ func (f *File) Inspect(ctx context.Context) (layout vector.Layout, fingerprint v
 	if err != nil {
 		return layout, fingerprint, err
 	}
-	if f.bits == 0 || f.bits.Valid() {
-		layout = vector.LayoutOfBytes(info.Size(), vector.ChunkValues, f.bits)
+	if (f.bits == 0 || f.bits.Valid()) && f.exact.Len() >= 0 {
+		layout = vector.LayoutOfBytes(info.Size(), vector.ChunkValues, f.bits, f.exact)
 	}
 	if layout.Values == 0 || layout.Bytes() != info.Size() {
 		return layout, fingerprint, ErrNoResult

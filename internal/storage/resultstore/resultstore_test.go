@@ -11,9 +11,15 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-const average = "an average"
+const average = "some average"
+
+func plain(sizeBytes int) vector.Layout {
+	return vector.Layout{Values: sizeBytes / vector.ValueBytes, ChunkValues: vector.ChunkValues}
+}
 
 func open(t *testing.T, dir string) (*resultstore.Store, []*resultstore.File) {
 	t.Helper()
@@ -25,7 +31,7 @@ func open(t *testing.T, dir string) (*resultstore.Store, []*resultstore.File) {
 
 func write(t *testing.T, s *resultstore.Store, step uint64) *resultstore.File {
 	t.Helper()
-	f, err := s.New(step, 0, int64(len(average)))
+	f, err := s.New(step, plain(len(average)))
 	testkit.Check(t, err)
 	t.Cleanup(func() { f.Close() })
 	testkit.Must(f.WriteAt([]byte(average), 0))
@@ -99,15 +105,15 @@ func TestOnAFullDiskAResultCanBeReadButNotKept(t *testing.T) {
 func TestAKeptResultOfAStepThatWasGivenUpIsSetAside(t *testing.T) {
 	dir := t.TempDir()
 	before, _ := open(t, dir)
-	testkit.Check(t, testkit.Must(before.New(8, 0, 4)).Keep())
+	testkit.Check(t, testkit.Must(before.New(8, plain(4))).Keep())
 	s, files := open(t, dir)
 	aside := filepath.Join(dir, "aside")
 	s.Spare(resultstore.Undone{Has: func(step uint64) bool { return step > 7 }, Dir: aside})
 	for _, step := range []uint64{7, 9} {
-		files = append(files, testkit.Must(s.New(step, 0, 4)))
+		files = append(files, testkit.Must(s.New(step, plain(4))))
 		testkit.Check(t, files[len(files)-1].Keep())
 	}
-	for _, f := range append(files, testkit.Must(s.New(10, 0, 4))) {
+	for _, f := range append(files, testkit.Must(s.New(10, plain(4)))) {
 		f.Remove()
 	}
 	if found, _ := os.ReadDir(aside); len(found) != 2 || !strings.HasPrefix(found[0].Name(), "step-8-") || !strings.HasPrefix(found[1].Name(), "step-9-") {
@@ -153,4 +159,20 @@ func TestAnOlderReleasesResultsOpenOnceTheyAreMigrated(t *testing.T) {
 	}
 	defer files[0].Close()
 	wantAverage(t, files[0])
+}
+
+func TestACodedResultWithExactValuesIsCutAlikeAfterARestart(t *testing.T) {
+	dir, layout := t.TempDir(), plain(4*70_000).Quantized(quantize.OneBit)
+	layout.Exact = quantize.Span{From: 16_000, To: 40_000}
+	s, _ := open(t, dir)
+	result := testkit.Must(s.New(7, layout))
+	defer result.Close()
+	testkit.Check(t, result.Keep())
+	want := testkit.Must(vector.Scan(result, layout, func(int, []byte) error { return nil })).Digest()
+
+	_, files := open(t, dir)
+	defer files[0].Close()
+	if _, found, err := files[0].Inspect(t.Context()); err != nil || files[0].Step != 7 || found.Digest() != want {
+		t.Errorf("%s is found with another digest: %v", files[0].Name(), err)
+	}
 }

@@ -87,7 +87,7 @@ func TestEveryPrecisionOfATargetIsUnbiased(t *testing.T) {
 	truth := heavyTailed(rand.New(rand.NewPCG(7, 7)), biasValues)
 	for _, bits := range lossy {
 		t.Run(fmt.Sprint(bits.Nominal()), func(t *testing.T) {
-			checkUnbiased(t, truth, func(step uint64) []float32 { return roundTrip(Coding{bits, NewRotation(step)}, truth) })
+			checkUnbiased(t, truth, func(step uint64) []float32 { return roundTrip(Coding{Bits: bits, Rotation: NewRotation(step)}, truth) })
 		})
 	}
 }
@@ -97,7 +97,9 @@ func TestABlockWithOneVastValueIsUnbiased(t *testing.T) {
 	for i := 0; i < len(truth); i += BlockValues {
 		truth[i] = 3000
 	}
-	if isBiased(truth, func(step uint64) []float32 { return roundTrip(Coding{OneBit, NewRotation(step)}, truth) }) {
+	if isBiased(truth, func(step uint64) []float32 {
+		return roundTrip(Coding{Bits: OneBit, Rotation: NewRotation(step)}, truth)
+	}) {
 		t.Error("it is biased")
 	}
 }
@@ -129,7 +131,9 @@ func TestSmallValuesBesideLargeOnesAreUnbiasedAtEveryPrecision(t *testing.T) {
 			return some[:len(some)/BlockValues*BlockValues]
 		}
 		for _, bits := range lossy {
-			if isBiased(small(truth), func(step uint64) []float32 { return small(roundTrip(Coding{bits, NewRotation(step)}, truth)) }) {
+			if isBiased(small(truth), func(step uint64) []float32 {
+				return small(roundTrip(Coding{Bits: bits, Rotation: NewRotation(step)}, truth))
+			}) {
 				t.Errorf("beside %d large values, %v bits are biased", count, bits.Nominal())
 			}
 		}
@@ -142,7 +146,7 @@ func TestLargeValuesAreUnbiasedButForTheirLastBits(t *testing.T) {
 		for _, bits := range lossy {
 			errors := make([]tally, biasValues/BlockValues*count)
 			for step := range uint64(biasSteps) {
-				decoded := roundTrip(Coding{bits, NewRotation(step)}, truth)
+				decoded := roundTrip(Coding{Bits: bits, Rotation: NewRotation(step)}, truth)
 				for i := range errors {
 					at := i * BlockValues / count
 					errors[i].add(float64(decoded[at]) - float64(truth[at]))
@@ -164,7 +168,7 @@ func TestEqualValuesAreOffByNoMoreThanIsDocumented(t *testing.T) {
 		var errors tally
 		for step := range uint64(biasSteps) {
 			off := 0.0
-			for i, value := range roundTrip(Coding{bits, NewRotation(step)}, truth) {
+			for i, value := range roundTrip(Coding{Bits: bits, Rotation: NewRotation(step)}, truth) {
 				off += float64(value-truth[i]) / biasValues
 			}
 			errors.add(off)
@@ -198,6 +202,6 @@ func TestTheDecodedMeanIsUnbiased(t *testing.T) {
 	}
 	truth := average(func(uint64, Bits) Coding { return Plain })
 	checkUnbiased(t, truth, func(step uint64) []float32 {
-		return average(func(name uint64, bits Bits) Coding { return Coding{bits, NewRotation(step, name)} })
+		return average(func(name uint64, bits Bits) Coding { return Coding{Bits: bits, Rotation: NewRotation(step, name)} })
 	})
 }

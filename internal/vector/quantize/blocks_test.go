@@ -37,7 +37,7 @@ func TestResultsThatAnEarlierReleaseLeftOnDiskDecodeAsTheyDid(t *testing.T) {
 	} {
 		coded, _ := hex.DecodeString(stored.coded)
 		decoded := make([]float32, 200)
-		Coding{stored.bits, NewRotation(7, 3)}.Decode(decoded, coded, 256)
+		Coding{Bits: stored.bits, Rotation: NewRotation(7, 3)}.Decode(decoded, coded, 256)
 		if got := fmt.Sprintf("%.8x", sha256.Sum256(Plain.Encode(nil, decoded, 0))); got != stored.hash {
 			t.Errorf("%d bits hash to %s", stored.bits, got)
 		}

@@ -18,25 +18,30 @@ func (b Bits) CorrectionShare(distance float64) float64 {
 	return min(1, (share*entropy+b.PerValue()-b.Nominal())/b.PerValue())
 }
 
-// AppendCorrection appends what turns one coded chunk into another. The precision must be a rate.
-func (b Bits) AppendCorrection(buffer, from, to []byte) []byte {
-	s := newSheet(b)
+// AppendCorrection appends what turns one coded chunk of so many values into another. The precision must be a rate.
+// The exact values follow as they are.
+func (c Coding) AppendCorrection(buffer, from, to []byte, first, length int) []byte {
+	s := newSheet(c.Bits)
 	defer sheets.Put(s)
-	if !s.shift(from, to, -1) {
+	end := len(to) - c.ExactBytes(first, length)
+	if !s.shift(from[:end], to[:end], -1) {
 		return append(buffer, to...) // which is no shorter, and so is not sent
 	}
-	return s.appendTo(buffer)
+	return append(s.appendTo(buffer), to[end:]...)
 }
 
-// Correct changes a coded chunk in place. It reports false, and leaves it alone, if the correction does not suit it.
-func (b Bits) Correct(coded, correction []byte) bool {
-	s := newSheet(b)
+// Correct changes such a chunk in place. It reports false, and leaves it alone, if the correction does not suit it.
+func (c Coding) Correct(data, correction []byte, first, length int) bool {
+	s := newSheet(c.Bits)
 	defer sheets.Put(s)
-	if !b.IsRate() || !s.shift(coded, correction, +1) {
+	coded, exact, ok := c.split(data, first, length)
+	end := len(correction) - len(exact)
+	if !ok || !c.Bits.IsRate() || end < 0 || !s.shift(coded, correction[:end], +1) {
 		return false
 	}
 	clear(coded)
 	s.appendTo(coded[:0])
+	copy(exact, correction[end:])
 	return true
 }
 

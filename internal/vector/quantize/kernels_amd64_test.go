@@ -20,7 +20,7 @@ func outcome(coding Coding, values []float32, hostile []byte) []byte {
 	mean.Reset(640, len(values))
 	for _, coded := range [][]byte{all, hostile} {
 		mean.Add(coding, coded, 1/math.Pi)
-		for _, x := range append(mean.sums, coding.Bits.Squares(coded)) {
+		for _, x := range append(mean.sums, mean.LastSquares(Span{})) {
 			if math.IsNaN(x) {
 				x = math.NaN() // processors differ in a NaN's other bits, and no NaN is ever committed
 			}
@@ -33,7 +33,7 @@ func outcome(coding Coding, values []float32, hostile []byte) []byte {
 func TestVectorInstructionsGiveTheSameBits(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for trial := range 3000 {
-		coding := Coding{precisions[trial%len(precisions)], Rotation(random.Uint64())}
+		coding := Coding{Bits: precisions[trial%len(precisions)], Rotation: Rotation(random.Uint64())}
 		values := awkward(random, 1+random.IntN(1500))
 		hostile := make([]byte, coding.Bits.Bytes(len(values)))
 		for i := range hostile {
@@ -53,7 +53,7 @@ func BenchmarkPortable(b *testing.B) { portably(func() { BenchmarkCoding(b) }) }
 func TestVectorInstructionsGiveTheSameSheets(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for trial := range 1000 {
-		coding := Coding{Rates[trial%len(Rates)], Rotation(random.Uint64())}
+		coding := Coding{Bits: Rates[trial%len(Rates)], Rotation: Rotation(random.Uint64())}
 		values := append(heavyTailed(random, random.IntN(3000)), codable(random, 1+random.IntN(500))...)
 		hostile := damaged(random, coding, values)
 		fast := outcome(coding, values, hostile)

@@ -29,8 +29,8 @@ func (m *Mean) Add(coding Coding, coded []byte, weight float64) bool {
 	return true
 }
 
-// LastSquares sums the squares of the contribution that has just been added.
-func (m *Mean) LastSquares() float64 { return SumSquares(m.values) }
+// LastSquares sums the squares of the contribution that has just been added, but for its exact values.
+func (m *Mean) LastSquares(exact Span) float64 { return exact.SquaresOutside(m.values, m.first) }
 
 // Append adds the coded mean to b. Some weight must have been added.
 func (m *Mean) Append(b []byte, coding Coding) []byte {

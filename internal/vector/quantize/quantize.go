@@ -5,7 +5,6 @@ package quantize
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/assert"
@@ -95,6 +94,25 @@ func sheetAt[T any](values []T, at int) []T { return values[at:min(len(values), 
 type Coding struct {
 	Bits     Bits
 	Rotation Rotation
+	// Exact values lose nothing. At a rate they are coded as zeros, and follow the coded bytes as float32 values.
+	Exact Span
+}
+
+// ExactBytes is the size of what follows the coding of so many values.
+func (c Coding) ExactBytes(first, length int) int {
+	if !c.Bits.IsRate() {
+		return 0
+	}
+	return 4 * c.Exact.Within(first, length).Len()
+}
+
+// split parts the bytes of so many values into the coded and the exact. It reports false if they have another size.
+func (c Coding) split(data []byte, first, length int) (coded, exact []byte, ok bool) {
+	size := len(data) - c.ExactBytes(first, length)
+	if !c.Bits.Valid() || int64(size) != c.Bits.Bytes(length) {
+		return nil, nil, false
+	}
+	return data[:size], data[size:], true
 }
 
 // Plain loses nothing.
@@ -111,63 +129,49 @@ func (c Coding) Encode(b []byte, values []float32, first int) []byte {
 		return b
 	}
 	c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
-		s.encode(coded, sheetAt(values, at), c.Bits, c.Rotation.key(first+at))
+		some := sheetAt(values, at)
+		if len(c.Exact.Of(some, first+at)) > 0 {
+			some = append(s.values[:0], some...)
+			clear(c.Exact.Of(some, first+at))
+		}
+		s.encode(coded, some, c.Bits, c.Rotation.key(first+at))
 	})
-	return b
+	return Plain.Encode(b, c.Exact.Of(values, first), 0)
 }
 
-// Decode fills values. It reports false, and leaves them alone, if coded is not the size of so many.
-func (c Coding) Decode(values []float32, coded []byte, first int) bool {
-	if !c.Bits.holds(coded, len(values)) {
-		return false
-	}
-	if c.Bits == Lossless {
-		getFloats(values, coded)
-		return true
-	}
-	if c.Bits.IsRate() {
-		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) { s.decode(sheetAt(values, at), coded) })
-		return true
-	}
-	c.decodeBlocks(values, coded, first)
-	return true
-}
-
-// Squares sums the squares of the values that coded stands for. Expect 1 + Noise times the sum before the coding.
-// It is finite only if every value is, and is a NaN for whole bits.
-func (b Bits) Squares(coded []byte) (sum float64) {
+// Decode fills values. It reports false, and leaves them alone, if data is not the size of so many.
+func (c Coding) Decode(values []float32, data []byte, first int) bool {
+	coded, exact, ok := c.split(data, first, len(values))
 	switch {
-	case b.IsRate():
-		b.eachSheet(coded, func(s *sheet, coded []byte, _ int) {
-			s.decode(s.values[:], coded)
-			sum += SumSquares(s.values[:])
-		})
-	case b == Lossless:
-		for ; len(coded) >= 4; coded = coded[4:] {
-			value := float64(math.Float32frombits(binary.LittleEndian.Uint32(coded)))
-			sum += value * value
-		}
+	case !ok:
+	case c.Bits == Lossless:
+		getFloats(values, coded)
+	case c.Bits.IsRate():
+		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) { s.decode(sheetAt(values, at), coded) })
+		getFloats(c.Exact.Of(values, first), exact)
 	default:
-		return math.NaN()
+		c.decodeBlocks(values, coded, first)
 	}
-	return sum
+	return ok
 }
 
-func (b Bits) holds(coded []byte, values int) bool {
-	return b.Valid() && int64(len(coded)) == b.Bytes(values)
-}
-
-// IsFinite reports whether coded values are sure to decode to finite ones. It is much quicker than decoding them.
-func (c Coding) IsFinite(coded []byte) bool {
-	if c.Bits == Lossless {
-		const exponent = 0xff << 23
-		var carried uint32 // only the largest exponent carries into the sign
-		for ; len(coded) >= 4; coded = coded[4:] {
-			carried |= binary.LittleEndian.Uint32(coded)&exponent + 1<<23
-		}
-		return carried>>31 == 0
+// IsFinite reports whether data is sure to decode to so many finite values. It is much quicker than decoding them.
+func (c Coding) IsFinite(data []byte, first, length int) bool {
+	coded, exact, sound := c.split(data, first, length)
+	if !sound || c.Bits == Lossless {
+		return sound && isFinitePlain(coded)
 	}
-	sound := c.Bits.IsRate()
+	sound = c.Bits.IsRate() && isFinitePlain(exact)
 	c.Bits.eachSheet(coded, func(s *sheet, coded []byte, _ int) { sound = sound && s.read(coded) })
 	return sound
+}
+
+// isFinitePlain takes little-endian float32 values.
+func isFinitePlain(plain []byte) bool {
+	const exponent = 0xff << 23
+	var carried uint32 // only the largest exponent carries into the sign
+	for ; len(plain) >= 4; plain = plain[4:] {
+		carried |= binary.LittleEndian.Uint32(plain)&exponent + 1<<23
+	}
+	return carried>>31 == 0
 }

@@ -74,7 +74,7 @@ func TestTheDocumentedExample(t *testing.T) {
 		OneBit:   "74e1d24a28a94350 5ab502a601c56be0",
 		FourBits: "296d64e7492fcecc 4f8c0b77b4aee3d0",
 	} {
-		coding, decoded := Coding{bits, NewRotation(7, 3)}, make([]float32, len(values))
+		coding, decoded := Coding{Bits: bits, Rotation: NewRotation(7, 3)}, make([]float32, len(values))
 		coded := coding.Encode(nil, values, 256)
 		coding.Decode(decoded, coded, 256)
 		first, second := sha256.Sum256(coded), sha256.Sum256(Plain.Encode(nil, decoded, 0))
@@ -84,22 +84,11 @@ func TestTheDocumentedExample(t *testing.T) {
 	}
 }
 
-func TestSquaresAreThoseOfTheDecodedValues(t *testing.T) {
-	values := heavyTailed(rand.New(rand.NewPCG(2, 2)), 1<<17)
-	for _, bits := range lossy {
-		coding := Coding{bits, 5}
-		got, want := bits.Squares(coding.Encode(nil, values, 0)), Plain.Bits.Squares(Plain.Encode(nil, roundTrip(coding, values), 0))
-		if math.Abs(got/want-1) > 1e-6 {
-			t.Errorf("at %v bits the squares are said to be %g, and are %g", bits.Nominal(), got, want)
-		}
-	}
-}
-
 func TestARunIsCodedAsInTheWholeVector(t *testing.T) {
 	values := heavyTailed(rand.New(rand.NewPCG(3, 3)), 2*sheetValues)
 	for _, bits := range precisions {
 		const first = sheetValues
-		coding := Coding{bits, 9}
+		coding := Coding{Bits: bits, Rotation: 9}
 		whole := coding.Encode(nil, values, 0)
 		if !bytes.Equal(whole, coding.Encode(coding.Encode(nil, values[:first], 0), values[first:], first)) {
 			t.Errorf("at %d bits, two runs differ from the whole", bits)
@@ -117,8 +106,8 @@ func TestWhatIsNotFiniteStaysSo(t *testing.T) {
 		values := make([]float32, 300)
 		values[299] = float32(bad)
 		for _, bits := range append(slices.Clone(Rates), Lossless) {
-			coding := Coding{bits, 1}
-			if isFinite(bits.Squares(coding.Encode(nil, values, 0))) || isFinite(float64(roundTrip(coding, values)[299])) {
+			coding := Coding{Bits: bits, Rotation: 1}
+			if coding.IsFinite(coding.Encode(nil, values, 0), 0, len(values)) || isFinite(float64(roundTrip(coding, values)[299])) {
 				t.Errorf("%d bits hide a value of %v", bits, bad)
 			}
 		}
@@ -131,8 +120,8 @@ func TestTheLargestValuesSurviveEveryMean(t *testing.T) {
 	for _, bits := range Rates {
 		values := slices.Repeat([]float32{math.Nextafter32(MaxValue, 0)}, 64*BlockValues)
 		for rotation := range Rotation(3) { // a member's, its group's and its stage's
-			coding := Coding{bits, rotation}
-			if !isFinite(bits.Squares(coding.Encode(nil, values, 0))) {
+			coding := Coding{Bits: bits, Rotation: rotation}
+			if !coding.IsFinite(coding.Encode(nil, values, 0), 0, len(values)) {
 				t.Fatalf("at %d bits, coding %d is not sound", bits, rotation)
 			}
 			values = roundTrip(coding, values)
@@ -147,7 +136,7 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 	mean.Reset(0, count)
 	sums, total := make([]float64, count), 0.0
 	for _, bits := range precisions {
-		coding, values, weight := Coding{bits, Rotation(bits)}, heavyTailed(random, count), random.Float64()
+		coding, values, weight := Coding{Bits: bits, Rotation: Rotation(bits)}, heavyTailed(random, count), random.Float64()
 		coded := coding.Encode(nil, values, 0)
 		if mean.Add(coding, coded[1:], weight) || !mean.Add(coding, coded, weight) {
 			t.Fatalf("at %d bits, the mean mistakes a size", bits)
@@ -161,7 +150,7 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 	for i, sum := range sums {
 		want[i] = float32(sum / total)
 	}
-	for _, result := range []Coding{Plain, {FourBits, 99}} {
+	for _, result := range []Coding{Plain, {Bits: FourBits, Rotation: 99}} {
 		if !bytes.Equal(mean.Append(nil, result), result.Encode(nil, want, 0)) {
 			t.Errorf("the mean at %d bits is wrong", result.Bits)
 		}
@@ -171,12 +160,12 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(uint8(1), bytes.Repeat([]byte{0xff}, 18), uint16(128))
 	f.Add(uint8(8), append([]byte{0x80, 0x76}, bytes.Repeat([]byte{0xff}, 128)...), uint16(100))
-	f.Add(uint8(Rate(3)), Coding{Rate(3), 1}.Encode(nil, []float32{1, 2, 300}, 0), uint16(3))
+	f.Add(uint8(Rate(3)), Coding{Bits: Rate(3), Rotation: 1}.Encode(nil, []float32{1, 2, 300}, 0), uint16(3))
 	f.Add(uint8(0), []byte{1, 2}, uint16(1))
 	f.Add(uint8(Lossless), []byte{1, 2, 3, 4, 5}, uint16(1))
 	f.Fuzz(func(t *testing.T, bits uint8, coded []byte, count uint16) {
-		coding, values := Coding{Bits(bits), 1}, make([]float32, count)
-		sound := isFinite(coding.Bits.Squares(coded))
+		coding, values := Coding{Bits: Bits(bits), Rotation: 1}, make([]float32, count)
+		sound := coding.IsFinite(coded, 0, len(values))
 		if coding.Decode(values, coded, 0) && sound && !isFinite(SumSquares(values)) {
 			t.Fatal("a sound chunk decodes to what is not finite")
 		}
@@ -189,7 +178,7 @@ func BenchmarkCoding(b *testing.B) {
 	decoded, mean := make([]float32, len(values)), new(Mean)
 	mean.Reset(0, len(values))
 	for _, bits := range []Bits{OneBit, Rate(1.5), Rate(3.25), MaxRate, Lossless} {
-		coding := Coding{bits, 1}
+		coding := Coding{Bits: bits, Rotation: 1}
 		coded := coding.Encode(nil, values, 0)
 		run := func(name string, do func()) {
 			b.Run(fmt.Sprintf("%s/%v", name, bits.Nominal()), func(b *testing.B) {
@@ -202,7 +191,6 @@ func BenchmarkCoding(b *testing.B) {
 		run("encode", func() { coding.Encode(coded[:0], values, 0) })
 		run("decode", func() { coding.Decode(decoded, coded, 0) })
 		run("add", func() { mean.Add(coding, coded, 3) })
-		run("squares", func() { bits.Squares(coded) })
 	}
 }
 
@@ -214,8 +202,8 @@ func TestWhatIsNotFiniteIsFoundWithoutDecoding(t *testing.T) {
 			coded := coding.Encode(nil, values, 0)
 			var mean Mean
 			mean.Reset(0, len(values))
-			if mean.Add(coding, coded, 2); coding.IsFinite(coded) != finite || mean.IsFinite() != finite {
-				t.Errorf("%v in %d bits is finite: %v, and its mean: %v", value, bits, coding.IsFinite(coded), mean.IsFinite())
+			if mean.Add(coding, coded, 2); coding.IsFinite(coded, 0, len(values)) != finite || mean.IsFinite() != finite {
+				t.Errorf("%v in %d bits is finite: %v, and its mean: %v", value, bits, coding.IsFinite(coded, 0, len(values)), mean.IsFinite())
 			}
 		}
 	}

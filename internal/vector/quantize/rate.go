@@ -70,14 +70,16 @@ func (d *Distortion) AddScaled(other Distortion, factor float64) {
 // AtMost allows five standard deviations for chance, which matters where few values have most of the error.
 func (d *Distortion) AtMost() float64 { return d.mean + 5*math.Sqrt(d.variance) }
 
-// Distortion is for values that were coded at a rate. Their steps tell, so it decodes nothing.
-func (b Bits) Distortion(coded []byte) (sum Distortion) {
-	b.eachSheet(coded, func(s *sheet, coded []byte, _ int) {
+// Distortion is for so many values that were coded at a rate. Their steps tell, so it decodes nothing.
+func (c Coding) Distortion(data []byte, first, length int) (sum Distortion) {
+	coded, _, _ := c.split(data, first, length)
+	c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
 		if !s.read(coded) {
 			return
 		}
 		for _, g := range s.segments {
-			count, each := float64(g.to-g.from), float64(g.step)*float64(g.step)/12
+			exact := c.Exact.Within(first+at+g.from, g.to-g.from)
+			count, each := float64(g.to-g.from-exact.Len()), float64(g.step)*float64(g.step)/12
 			sum.Add(Distortion{count * each, 2 * count * each * each}) // as of normal errors, for several codings' are added up
 		}
 	})

@@ -169,7 +169,7 @@ func writeMean(to *os.File, sizeBytes int64, inputs []*os.File, givers []*call) 
 			if _, err := input.ReadAt(w.chunk, layout.Offset(chunk)); err != nil {
 				return err
 			}
-			if !quantize.Plain.IsFinite(w.chunk) {
+			if !quantize.Plain.IsFinite(w.chunk, 0, layout.Length(chunk)) {
 				isSpoilt[i].Store(true)
 			}
 			if w.mean.Add(quantize.Plain, w.chunk, givers[i].Weight); i > 0 && !bytes.Equal(w.chunk, w.before) {

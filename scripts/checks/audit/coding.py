@@ -29,12 +29,18 @@ def at_a_rate(data: bytes, sixteenths: int, key: int, with_bytes: bool) -> tuple
     return rates.code(np.frombuffer(data, "<f4"), sixteenths, key, with_bytes=with_bytes)
 
 
-def code(values, first, bits, names, with_bytes=False):
-    """Returns a chunk's bytes if they are wanted, and what they decode to. Its values must be finite."""
+def code(values, first, bits, names, exact, with_bytes=False):
+    """Returns a chunk's bytes if they are wanted, and what they decode to. Its values must be finite.
+
+    `exact` is a range of the vector's.
+    """
     if bits == LOSSLESS:
         return values.tobytes(), values
     key = int(mix(rotation(names) + np.uint64((first + 1) * GOLDEN % 2**64))[0]) % 2**32
-    return at_a_rate(values.tobytes(), bits - RATE, key, with_bytes)
+    places = np.arange(first, first + len(values))
+    is_exact = (exact.start <= places) & (places < exact.stop)
+    coded, decoded = at_a_rate(np.where(is_exact, np.float32(0), values).tobytes(), bits - RATE, key, with_bytes)
+    return coded + values[is_exact].tobytes(), np.where(is_exact, values, decoded)
 
 
 def mean(weighted):
@@ -62,7 +68,7 @@ def is_sound(receipt, has_target):
     return precision(receipt, "result_") in set(allowed) - set(range(RATE, RATE + 64) if has_target else ())
 
 
-def result(receipt, inputs):
+def result(receipt, inputs, exact):
     """Takes the input of each member that has weight, by its ID. Returns the digest, the coded bytes, and the values that a trainer gets."""
     step, bits, chunks, decoded = (receipt["step"], receipt["stage"]), precision(receipt, "result_"), [], []
     starts = range(0, receipt["values"], CHUNK)
@@ -72,15 +78,15 @@ def result(receipt, inputs):
             parts = groups.setdefault(m["group"], [])
             if m["weight"]:
                 own_bits = [precision(r) for r in m["coding"] if r["from_turn"] <= its_turn][-1]
-                _, part = code(inputs[m["id"]][first : first + CHUNK], first, own_bits, (*step, 0, int(m["id"], 16)))
+                _, part = code(inputs[m["id"]][first : first + CHUNK], first, own_bits, (*step, 0, int(m["id"], 16)), exact)
                 parts.append((m["weight"], part))
         means = {group: mean(parts) for group, parts in sorted(groups.items()) if parts}
         if len(groups) > 1:
             finest = RATE + 112 if bits > RATE else LOSSLESS
-            _, average = mean((total, code(v, first, finest, (*step, 1, g))[1]) for g, (total, v) in means.items())
+            _, average = mean((total, code(v, first, finest, (*step, 1, g), exact)[1]) for g, (total, v) in means.items())
         else:
             [(_, average)] = means.values()
-        coded, values = code(average, first, bits, (*step, 2, 0), with_bytes=True)
+        coded, values = code(average, first, bits, (*step, 2, 0), exact, with_bytes=True)
         chunks.append(coded)
         decoded.append(values)
     return blake3(b"".join(blake3(c).digest() for c in chunks)).hexdigest(), b"".join(chunks), np.concatenate(decoded)

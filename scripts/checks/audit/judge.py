@@ -40,6 +40,7 @@ LIES = {
     rounds.counted_once: lambda e, call, r: r["members"].append(r["members"][0]),
     rounds.true_weights: lambda e, call, r: r["members"][0].update(claimed_weight=-1),
     rounds.true_average: lambda e, call, r: r["members"].remove(max(r["members"], key=lambda m: m["weight"])),
+    rounds.true_exact_values: lambda e, call, r: r.update(exact={"from": 0, "to": 1}),
     rounds.same_bytes: lambda e, call, r: call.update(got="00"),
     rounds.told_the_truth: lambda e, call, r: call["reply"].update(hand_in="00"),
     rounds.only_the_spare_rest: lambda e, call, r: r["members"].pop(),

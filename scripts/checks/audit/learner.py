@@ -152,7 +152,8 @@ class FollowsRecipe(Learner):
         if not (self.goes_first or self.may_begin.is_set()):
             return False
         if self.checked != (asking := (self.peer.life, self.rate)):
-            recipe = {"tensors": [{"name": "w", "shape": [self.settings.values]}], "settings": {"rate": asking[1]}}
+            recipe = {"tensors": [{"name": "w", "shape": [self.settings.tensor_values]}], "settings": {"rate": asking[1]}}
+            recipe["extra_values"] = self.settings.values - self.settings.tensor_values
             self.state, self.weights, self.history = NO_CHECKPOINT
             self.refusal, stages = None, [recipe | {"stage": stage, "overlap": self.settings.overlap} for stage in range(self.stages)]
             reply = self.call({"op": "recipe", "recipe": stages}, {}).get("reply", {})

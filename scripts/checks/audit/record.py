@@ -90,11 +90,12 @@ class Record:
             choices.append(calls or [{"seed": 0}] * self.is_idle(m))
         for chosen in itertools.product(*choices) if coding.is_sound(receipt, self.settings.target_s > 0) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
-            digest, file, values = coding.result(receipt, inputs)
+            digest, file, values = coding.result(receipt, inputs, range(self.settings.tensor_values, self.settings.values))
             self.expect(receipt, digest, file, values)
             if digest == receipt["digest"]:
                 _, exact = arithmetic.mean((m["weight"], inputs[m["id"]]) for m in receipt["members"])
-                self.noise[key(receipt)] = float(((values - exact) ** 2).sum() / (exact**2).sum())
+                miss, exact = (values - exact)[: self.settings.tensor_values], exact[: self.settings.tensor_values]
+                self.noise[key(receipt)] = float((miss**2).sum() / (exact**2).sum())
                 for m, counted, calls in zip(receipt["members"], chosen, choices, strict=True):
                     for call in calls:
                         if call["seed"] == counted["seed"] or not m["weight"]:
@@ -104,7 +105,7 @@ class Record:
     def expect(self, receipt, digest, file, values):
         self.coded[key(receipt)], self.as_file[key(receipt)] = digest, arithmetic.file_digest(file)
         self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
-        self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
+        self.squares[key(receipt)] = float((values[: self.settings.tensor_values].astype("f8") ** 2).sum())
 
     def is_idle(self, member):
         """In a pipeline, a peer without microbatches is a member though its trainer has handed nothing in."""

@@ -32,6 +32,7 @@ class Settings:
     archive: bool = False
     production: bool = False  # or else it is a trial, in which one machine may go on alone
     recipe: bool = False  # its trainers give one, and each makes other first weights
+    extra_from: int = 0  # if above 0, the rest of the vector is that recipe's extra values
     editions: str = ""  # they start another script when the run's changes: their "own", or the "published" one
     streams: bool = False  # they stream their saves, and break some off
     link_share: float = 1  # of the usual limits on the peers' links
@@ -43,6 +44,10 @@ class Settings:
     task_s: float = 0.005  # a pass of one microbatch
     pause_s: float = 0.15  # between a state's update and the next step
     dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT
+
+    @property
+    def tensor_values(self) -> int:
+        return self.extra_from or self.values
 
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "values": self.values}

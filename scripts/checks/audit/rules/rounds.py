@@ -50,6 +50,14 @@ def true_average(record):
             yield f"{key(r)} is not the average of its members"
 
 
+def true_exact_values(record):
+    """A receipt calls the recipe's extra values exact, and no others."""
+    extra = {"from": record.settings.extra_from, "to": record.settings.values} if record.settings.extra_from else None
+    for r in record.commits:
+        if r.get("exact") != extra:
+            yield f"{key(r)} calls {r.get('exact')} exact, and not {extra}"
+
+
 def same_bytes(record):
     for call in record.calls:
         reply, who = call.get("reply", {}), f"{call['name']}, step {call['step']}"

@@ -58,6 +58,8 @@ OVERLAP = {"stateful": True, "stages": 3, "peers": 9, "microbatches": 24, "overl
 DEALING = OVERLAP | {"microbatches": 90, "task_s": 0.1}
 TWO_FAST_PEERS = OVERLAP | {"stages": 2, "peers": 2, "noise": 0.001}
 NOISE = {"noise": 0.05, "outputs": True}
+# They have the end of one coded chunk, all of the next, and the short last one.
+EXTRAS = {"stateful": True, "names_history": True, "recipe": True, "extra_from": 130_944}
 EDITIONS = {"stateful": True, "names_history": True, "recipe": True, "editions": "own", "streams": True}
 NEW_RECIPES = [changes.recipes_change_amid_faults, changes.one_sleeps_through_two_editions, changes.an_edition_never_runs]
 SWARMS = {
@@ -251,6 +253,14 @@ SWARMS = {
     ),
     "recipe-pipeline": (
         Settings(stateful=True, stages=2, peers=8, microbatches=24, names_history=True, recipe=True),
+        [recipe.another_learning_rate, plans.plans_change],
+    ),
+    "extras": (
+        Settings(**NOISE, **EXTRAS, link_share=0.1, archive=True),
+        [recipe.another_learning_rate, training.late_joiners, disks.everything_dies],
+    ),
+    "extras-pipeline": (
+        Settings(**EXTRAS, target_s=0.3, link_share=0.1, stages=2, peers=8, microbatches=24),
         [recipe.another_learning_rate, plans.plans_change],
     ),
     "pipeline": (

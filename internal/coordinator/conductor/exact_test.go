@@ -1,0 +1,79 @@
+package conductor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+var someExtras = []quantize.Span{{From: 400_000, To: 401_000}}
+
+var codedRuns = map[string]func(*Config){
+	"a bound on the noise": func(*Config) {},
+	"a target":             func(c *Config) { c.Settings.Noise, c.Settings.TargetMs = 0, 1 },
+}
+
+func losesNothing(r *pb.Receipt) bool {
+	isCoded := func(m *pb.Receipt_Member) bool { return allreduce.ReadCoding(m.Coding).Noise() > 0 }
+	return r.GetResultBits() == quantize.Lossless && !slices.ContainsFunc(r.Members, isCoded)
+}
+
+func TestFromLevel11OnARoundIsCodedButForItsExtraValues(t *testing.T) {
+	for name, change := range codedRuns {
+		s := newNoisyScript(t, func(c *Config) {
+			change(c)
+			c.Extras, c.Plans[0].Controls = someExtras, controls.First(wire.Level11)
+		})
+		s.play(scriptedDeadline, s.coded(0.9, true))
+		told := allreduce.ReadSpan(s.peers[0].schedule.GetExact())
+		if r := s.outcome; !s.hasMember(0) || losesNothing(r) || allreduce.ReadSpan(r.Exact) != someExtras[0] || told != someExtras[0] {
+			t.Errorf("with %s, peers are told of %v, and the outcome is %v", name, told, r)
+		}
+	}
+}
+
+// The first conductor stands for one of the release before, which knows of no extra values.
+func TestAtLevel10ARoundWithExtraValuesLosesNothingThoughItBeganCoded(t *testing.T) {
+	for name, change := range codedRuns {
+		for _, codedFor := range []time.Duration{0, 3 * time.Second} {
+			s := newNoisyScript(t, change)
+			s.play(codedFor, s.coded(0.9, false))
+			s.config.Extras = someExtras
+			s.takeOver()
+			if s.play(scriptedDeadline, s.coded(0.9, true)); !s.hasMember(0) || !losesNothing(s.outcome) || s.outcome.Exact != nil {
+				t.Errorf("with %s, after %v, the outcome is %v", name, codedFor, s.outcome)
+			}
+		}
+	}
+}
+
+func TestARecipeThatComesAmidAStepHoldsForIt(t *testing.T) {
+	for _, hasBegun := range []bool{false, true} {
+		s := newNoisyScript(t, func(c *Config) { c.Plans[0].Controls = controls.First(wire.Level11) })
+		hold := func(isIdle bool) {
+			for _, p := range s.peers {
+				p.idle = isIdle
+			}
+		}
+		hold(!hasBegun)
+		s.play(3*time.Second, func(int) *pb.Progress { return nil })
+		if s.TakeExtras(someExtras) == hasBegun {
+			t.Fatalf("the round has begun: %v, and so has the conductor gone on", hasBegun)
+		}
+		if hasBegun {
+			s.config.Extras = someExtras
+			s.takeOver()
+		}
+		hold(false)
+		s.play(scriptedDeadline, s.coded(0.9, true))
+		if !s.hasMember(0) || s.outcome.Exact == nil || s.peers[0].schedule.Exact == nil {
+			t.Errorf("the round had begun: %v, and the outcome is %v", hasBegun, s.outcome)
+		}
+	}
+}
