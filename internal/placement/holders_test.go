@@ -66,7 +66,7 @@ func TestAnEmptyStageGetsASecondHolderButNeverTheLast(t *testing.T) {
 
 func TestInProductionNoStageIsLeftToOneComputer(t *testing.T) {
 	swarm, work := alike(4, 1000, 1000), pipelined(2, 1000)
-	swarm.Peers[0].Computer, swarm.Peers[1].Computer, work.NeedsPairs = 7, 7, true
+	swarm.Peers[0].Computer, swarm.Peers[1].Computer, swarm.Needs = 7, 7, pairs(2)
 	plan := must(Replan(Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}, swarm, work, 1))
 	if first := plan.Stages[0][0]; slices.Contains(first, 0) == slices.Contains(first, 1) {
 		t.Errorf("the plan is %v", plan)

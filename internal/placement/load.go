@@ -7,8 +7,11 @@ const (
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
 	brokenFlaw = 1 << 10
-	// A stage that needs a second peer gets it before any other is made safer.
+	// A pair is not parted to make another stage safer.
 	loneFlaw = unsafeFlaw << 4
+	// These are for each computer that a stage needs, and lacks. A trainer is worth another stage's second site.
+	trainerFlaw = brokenFlaw * 5 / 8
+	diskFlaw    = loneFlaw * 2
 	// One that has workers, and lacks only an owner that it can use, is a move closer to working.
 	ownerlessFlaw = brokenFlaw * 3 / 4
 )
@@ -73,23 +76,7 @@ func (m *model) tally(position int, peers []int) load {
 	}
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
-	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count((m.idled != nil || m.hasThrees) && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
-	l.flaws += loneFlaw * count(m.work.NeedsPairs && !m.spanComputers(peers))
+	l.flaws = m.lackFlaws(position, peers) + unsafeFlaw*(count(l.servers < 2)+count((m.idled != nil || m.hasThrees) && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
 	l.flaws += ownerlessFlaw * count(l.servers > 0 && m.allOwners > 0 && ownersOffWork == m.allOwners)
 	return l
-}
-
-// spanComputers reports whether those of some peers that serve are on two computers at least.
-func (m *model) spanComputers(peers []int) bool {
-	first := -1
-	for _, i := range peers {
-		switch p := &m.peers[i]; {
-		case !p.serves:
-		case first < 0:
-			first = i
-		case p.Computer == 0 || p.Computer != m.peers[first].Computer:
-			return true
-		}
-	}
-	return false
 }

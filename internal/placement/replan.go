@@ -43,13 +43,18 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	} else {
 		crews = m.crews()
 	}
-	best := cheapestOf(crews, gain, func(m *model) (search.Layout, search.Cost) {
+	solve := func(m *model) (search.Layout, search.Cost) {
 		layout, home := m.fitted(previous)
 		if work.Stages > 1 {
 			layout = m.rebalance(layout, home, seed)
+			layout = m.mended(layout, home, func(int, int) bool { return false })
 		}
 		return layout, m.price(layout, home, previous)
-	})
+	}
+	best := cheapestOf(crews, gain, solve)
+	if best.idled != nil && best.lack(best.layout) > 0 { // the computer that it lacks may be resting
+		best = cheapestOf([]*model{best.model, m}, replanGain, solve)
+	}
 	return m.following(previous, best), nil
 }
 

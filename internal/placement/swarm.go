@@ -21,6 +21,7 @@ type Peer struct {
 	Reachable   bool    // others can dial it
 	Aggregates  bool    // it may own slices, if it is also reachable
 	Contributes bool    // it has a trainer
+	Keeps       bool    // its disk can keep a stage's results, though it has no trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
 	Finishing   bool    // its trainer has done its last step, which its stage has yet to keep, so it is of use to no other
 	Silent      bool    // it keeps its place for now, but is probably gone
@@ -53,6 +54,8 @@ type Swarm struct {
 	Holders map[uint64]int
 	// Steps has the step that each stage has reached. If it is nil, they are all at the same.
 	Steps []uint64
+	// Needs are by stage, or nil.
+	Needs []Need
 	// Nominal says that the peers' rates are those of their lines, and not measured ones.
 	Nominal bool
 }
@@ -64,7 +67,7 @@ func (s Swarm) HasLaggard() bool {
 
 // Filter returns the swarm of those peers that keep accepts.
 func (s Swarm) Filter(keep func(Peer) bool) Swarm {
-	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps, Nominal: s.Nominal}
+	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps, Needs: s.Needs, Nominal: s.Nominal}
 	var was []int
 	for i, p := range s.Peers {
 		if keep(p) {
@@ -98,8 +101,6 @@ type Work struct {
 	ComputeS           float64 // one microbatch on one stage, forward and backward, at compute 1
 	// NobodyRests says that the workers' disks are all that keeps the states, as a resting peer has no copy.
 	NobodyRests bool
-	// NeedsPairs says that a stage on one computer cannot work for long.
-	NeedsPairs bool
 	// NeedsThrees says that a stage of two would wait long for the archive, which has yet to fetch the states.
 	NeedsThrees bool
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
@@ -165,22 +166,6 @@ func (p Plan) WithoutMoves(before Plan) Plan {
 		for _, id := range slices.Concat(groups...) {
 			if is, isPlaced := stageOf[id]; isPlaced && is != was || p.Idles(id) && !before.Idles(id) {
 				p = p.With(id, was)
-			}
-		}
-	}
-	return p
-}
-
-// RefilledAsIn gives a stage the peers that another plan has there, until they suffice. It leaves no stage smaller than the one that it fills.
-func (p Plan) RefilledAsIn(other Plan, suffice func(stage int, peers []uint64) bool) Plan {
-	peersIn := func(stage int) []uint64 { return slices.Concat(p.Stages[stage]...) }
-	for stage, groups := range other.Stages {
-		for _, id := range slices.Concat(groups...) {
-			if suffice(stage, peersIn(stage)) {
-				break
-			}
-			if from, isPlaced := p.StageOf()[id]; isPlaced && len(peersIn(from)) > len(peersIn(stage))+1 {
-				p = p.With(id, stage)
 			}
 		}
 	}

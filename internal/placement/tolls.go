@@ -164,19 +164,20 @@ func (t tolled) splitsOwner(i, stage int) bool {
 	return steps != nil && home != joiner && t.m.peers[i].owns && t.m.allOwners == 1 && steps[home]+1 < steps[stage]
 }
 
-// findDesperate finds the lagging stages that must take peers of any step, and skip to them. They have nobody at work, or
+// findDesperate finds the lagging stages that must take peers of any step, and skip to them. They have too few at work, or
 // their state is with one peer, and there are no joiners for them.
 func (t tolled) findDesperate() []bool {
 	steps := t.m.swarm.Steps
 	desperate, taken := make([]bool, len(steps)), make([]bool, len(t.home))
 	for stage := range steps {
-		peers, atWork, dispensable := 0, 0, false
+		var peers []int
+		atWork, dispensable := 0, false
 		for i, home := range t.home {
 			if p := &t.m.peers[i]; home == stage {
-				peers, atWork, dispensable = peers+1, atWork+count(!p.OffWork), p.Dispensable
+				peers, atWork, dispensable = append(peers, i), atWork+count(!p.OffWork), p.Dispensable
 			}
 		}
-		desperate[stage] = atWork == 0 || (peers == 1 && !dispensable)
+		desperate[stage] = atWork == 0 || (len(peers) == 1 && !dispensable) || t.m.lacksTrainers(stage, peers) > 0
 		for i, p := range t.m.peers {
 			if desperate[stage] && t.home[i] == joiner && p.serves && !taken[i] && !slices.Contains(p.Beyond, stage) {
 				desperate[stage], taken[i] = false, true

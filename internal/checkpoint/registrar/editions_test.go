@@ -92,13 +92,13 @@ func TestOnlyInATrialDoesOnePeerSufficeAtAHaltAndOnlyAMemberOfTheLastStep(t *tes
 	s.train(3)
 	const member, mover, newcomer = 3, 1, 9
 	for _, c := range []struct {
-		peers              []uint64
+		id                 uint64
 		inTrial, otherwise bool
-	}{{nil, false, false}, {[]uint64{member}, true, false}, {[]uint64{mover}, true, false}, {[]uint64{newcomer}, false, false}, {[]uint64{newcomer, mover}, true, true}} {
+	}{{member, true, false}, {mover, true, false}, {newcomer, false, false}} {
 		for isProduction, want := range map[bool]bool{false: c.inTrial, true: c.otherwise} {
 			s.view.IsProduction = isProduction
-			if s.pass(time.Second); s.SufficeAtHalt(1, c.peers) != want {
-				t.Errorf("%v suffice: %v, in production: %v", c.peers, !want, isProduction)
+			if s.pass(time.Second); s.SufficesAtHalt(1, c.id) != want {
+				t.Errorf("%v suffices: %v, in production: %v", c.id, !want, isProduction)
 			}
 		}
 	}

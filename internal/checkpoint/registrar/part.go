@@ -252,6 +252,12 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker && !t.isLone() }) {
 		return false // it is alone no longer
 	}
+	isStoodIn := func(p *Peer) bool {
+		return s.seemsGone(p, s.step) && !slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.isDrawn(p.id()) })
+	}
+	if isStoodIn(author) || isStoodIn(checker) {
+		return false
+	}
 	// Equal digests need no verdict, and one on its own bytes would later pass for the checker's second computation.
 	s.check = nil
 	if theirs != nil && own != nil && !checkpoint.Same(theirs.Snapshot, own.Snapshot) {

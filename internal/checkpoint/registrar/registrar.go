@@ -246,7 +246,7 @@ func (s *stage) hear(now time.Time, p *Peer) {
 	s.peers = append(s.peers, p)
 	if p.isLeaving() {
 		s.ableAt[p.id()] = time.Time{}
-	} else if p.Computes && !p.Full {
+	} else if p.Computes && !p.Full && (!p.Unattended || s.isNear(p, s.changedAt())) { // a peer outlives its trainer
 		s.ableAt[p.id()] = now
 	}
 }

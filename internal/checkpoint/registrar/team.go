@@ -130,6 +130,9 @@ func (s *stage) teams(step uint64) (teams []team) {
 			lastResort = append(lastResort, team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE})
 		}
 	}
+	if attended := those(members, func(p *Peer) bool { return !s.seemsGone(p, step) }); len(attended) > 1 {
+		members = attended
+	}
 	for _, archive := range archives {
 		teams = append(teams, s.around(archive, members, step))
 	}
@@ -144,6 +147,11 @@ func (s *stage) teams(step uint64) (teams []team) {
 	areTwins := func(t team) bool { return t.isLone() && t.author != t.checker }
 	slices.SortStableFunc(teams, func(a, b team) int { return cmp.Or(first(areTwins(b), areTwins(a)), cmp.Compare(faults(a), faults(b))) })
 	return slices.DeleteFunc(append(teams, lastResort...), func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
+}
+
+// seemsGone reports whether a halt would wait for the save of a trainer that has long said nothing.
+func (s *stage) seemsGone(p *Peer, step uint64) bool {
+	return s.view.AtBoundary && p.Unattended && s.saveOf(p, step) == nil
 }
 
 // movedWith is a member of a step that has saved it and is now elsewhere, or nil. It cannot replay, so its save is tried against two others at most.
@@ -175,15 +183,12 @@ func (s *stage) wasAnyStagesMember(id, step uint64) bool {
 	})
 }
 
-// SufficeAtHalt reports whether a stage could settle the checkpoint of its present state with these peers alone.
-func (r *Registrar) SufficeAtHalt(stage int, peers []uint64) bool {
-	if len(peers) != 1 {
-		return len(peers) > 1
-	}
+// SufficesAtHalt reports whether a stage could settle the checkpoint of its present state with one peer alone.
+func (r *Registrar) SufficesAtHalt(stage int, id uint64) bool {
 	s := r.stages[stage]
 	step := s.changedAt()
-	isStranger := len(s.receipts[step].GetMembers()) > 0 && !s.wasAnyStagesMember(peers[0], step)
-	return !r.view.IsProduction && !isStranger && !s.isChallenged(peers[0], step)
+	isStranger := len(s.receipts[step].GetMembers()) > 0 && !s.wasAnyStagesMember(id, step)
+	return !r.view.IsProduction && !isStranger && !s.isChallenged(id, step)
 }
 
 func (s *stage) alone(p *Peer, step uint64) team {

@@ -81,7 +81,9 @@ func (s *stage) appointCustodians() {
 	members := weighty(s.receipts[s.changedAt()])
 	isMember := func(p *Peer) bool { _, is := members[p.id()]; return is }
 	if slices.ContainsFunc(fit, isMember) { // a joiner needs its link to get in
-		fit = those(fit, func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) })
+		isIn := func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) }
+		lacksDisk := s.view.IsProduction && len(those(fit, isIn)) == 1 // which one without a trainer can be
+		fit = those(fit, func(p *Peer) bool { return isIn(p) || lacksDisk && p.Unattended })
 	}
 	// A new leader hears the last one's custodians in no order, and knows them by their disks. All have the first weights.
 	lacks := func(p *Peer, step uint64) int { return unless(s.view.Incomplete && Holds(p.Standing, s.fileAt(step))) }

@@ -10,7 +10,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
-// A peer that has sat out a deadline, and this at least, is placed as one without a trainer. Less may be a script's start.
+// A peer that has sat out this long is placed as one without a trainer. Less may be a script's start. It has a deadline too,
+// unless it is known to have failed, or its stage waits for machines.
 const offWorkAfter = 20 * time.Second
 
 // Without microbatches it must also have taken this many times as long as it usually does.
@@ -27,8 +28,10 @@ type sittingOut struct {
 	stage   *stage
 	longest time.Duration // since its last hand-in
 	usual   time.Duration // between its hand-ins
-	idles   bool
-	offWork bool // it idles, or has deserted
+	// hasFailed says that it has lost its seat in a step, so it is not merely busy.
+	hasFailed bool
+	idles     bool
+	offWork   bool // it idles, or has deserted
 }
 
 // noteHandIn is for the end of a step, as a round may be over between two ticks.
@@ -37,11 +40,12 @@ func (o *sittingOut) noteHandIn() {
 }
 
 // watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun, or is held. Stages that only average
-// may compute for any time, so there the foremost must also have gone far ahead.
+// may compute for any time, so there the foremost must also have gone far ahead, or the stage be unable to go on without it.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
 	c.watchedAt = now
-	if c.isPipelined() && !c.holdsTrainersUp(now) {
+	isAtHalt := c.isAtBoundary() // whose checkpoint waits for trainers, as a step does
+	if c.isPipelined() && !c.holdsTrainersUp(now) && !isAtHalt {
 		return
 	}
 	for _, s := range c.stages {
@@ -49,18 +53,23 @@ func (c *Conductor) watchTrainers(now time.Time) {
 	}
 	c.watchSilence(now, elapsed)
 	for _, s := range c.stages {
+		othersWait := s.isNeedy(now) && s.has((*seat).waitsForStep)
 		for _, seat := range s.seats {
 			out := &seat.sitsOut
 			if !seat.isHome() {
 				continue
 			}
 			out.lasted += elapsed
-			if seat.rests() || seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
-				out.lasted, out.since, out.step = 0, foremost, s.step
+			isAtWork := seat.hasTrainerAtWork() || (isAtHalt && !seat.last.GetStanding().GetUnattended())
+			if seat.rests() || isAtWork || (out.stage != s && !out.offWork) {
+				out.lasted, out.since, out.step, out.hasFailed = 0, foremost, s.step, false
 			}
+			out.hasFailed = out.hasFailed || seat.isFenced()
 			out.longest = max(out.longest, out.lasted)
 			isLeftBehind := out.lasted > slowerBy*out.usual && len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
-			out.idles = out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind)
+			holdsStageUp := len(c.stages) > 1 && out.lasted > slowerBy*out.usual && (othersWait || seat.absent && s.last.GetAborted() != "")
+			isAwaited := c.isPipelined() || isLeftBehind || holdsStageUp || (isAtHalt && len(c.stages) > 1)
+			out.idles = isAwaited && out.lasted > offWorkAfter && (out.lasted > s.deadline || out.hasFailed || othersWait || isAtHalt)
 			offWork := out.idles || seat.hasDeserted(now)
 			if offWork != out.offWork {
 				c.surveyor.NoteWorkers()
@@ -102,8 +111,11 @@ func (s *seat) mayHaveTheOnlyWeights() bool {
 
 func (s *seat) hasTrainerAtWork() bool {
 	catchesUp := s.last.GetFetches() && !s.last.GetStanding().GetUnattended()
-	return s.hasHandedIn() || s.isAsking() || catchesUp || s.last.GetStanding().GetStuck()
+	return s.hasHandedIn() || s.waitsForStep() || catchesUp || s.last.GetStanding().GetStuck()
 }
+
+// waitsForStep is also true while its hand-in is held.
+func (s *seat) waitsForStep() bool { return s.offer().GetId() != 0 || s.isAsking() }
 
 func (v *volunteer) isAsking() bool {
 	return slices.ContainsFunc(v.last.GetWork().GetAsks(), func(ask *pb.Ask) bool { return ask.Serves || ask.Waits })

@@ -48,7 +48,7 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 	}
 	c.spareIDs, c.ranks = found.Spares, found.Ranks
 	if controls.IsChanging(c.controls) {
-		found.Placed = c.withoutMoves(found.Placed)
+		found.MendOnly(c.withoutMoves(found.Placed), plans.Placement(c.plans.Newest()))
 	}
 	found.Log(c.log, c.hasBegun())
 	if !c.surveyor.Conclude(found, c.hasBegun()) && !controls.Lacks(c.plans.Newest(), c.controls) && !c.plans.IsOutnumbered() {
@@ -58,12 +58,11 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 }
 
 // withoutMoves keeps peers where they make the last step before a halt, as only a stage's present members compute its checkpoint.
-// That takes back a move which was planned for the halt's own step. A stage that could not compute it still gets peers.
+// That takes back a move which was planned for the halt's own step.
 func (c *Conductor) withoutMoves(placed placement.Plan) placement.Plan {
 	newest := c.plans.Newest()
 	halt := max(newest.GetFirstStep(), slices.Max(each(c.stages, (*stage).firstUnbegun)))
-	unmoved := placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1)))
-	return unmoved.RefilledAsIn(placed, c.registrar.SufficeAtHalt)
+	return placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1)))
 }
 
 func (s *stage) front() plans.Front {

@@ -32,7 +32,7 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 		Links: c.estimator, Holders: c.registrar.Holders(), Work: c.work(), Pipeline: controls.Pipeline(c.settings, newest), CountsOnArchive: c.archives.AreCountedOn(),
 	}
 	swarm.Work.Archived = c.archives.Work(now)
-	swarm.Work.NeedsPairs = controls.IsProduction(c.settings, c.controls)
+	swarm.Needs = each(c.stages, func(s *stage) placement.Need { return s.plannersNeed(now) })
 	swarm.Peers = each(begun.Present, func(id uint64) survey.Peer {
 		v := c.volunteers[id]
 		return v.surveyed(now, churn.Hazard()*c.allChurn.Frailty(now, &v.life))
@@ -70,7 +70,7 @@ func (v *volunteer) answer(now time.Time) survey.Answer {
 		ID: v.id, Present: v.isPresent(now), Unheard: now.Sub(latest(v.ReportedAt, v.ExcusedAt)), IsLeftBehind: v.wasLeftBehind && v.last == nil,
 		Barred:  v.revoked || v.suspended != "",
 		Leaving: v.last.GetLeaving(), Missed: v.returning, Landmarks: len(v.landmarks),
-		Pipes: v.seat != nil && v.seat.stage.isPipelined() && !v.seat.rests(),
+		IsAwaited: v.seat != nil && !v.seat.rests() && (v.seat.stage.isPipelined() || v.seat.stage.isNeedy(now) || controls.IsChanging(v.seat.stage.controls)),
 	}
 }
 

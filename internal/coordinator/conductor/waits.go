@@ -8,10 +8,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
-	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // A round that could only abort for want of other machines does not begin, so that its data is not skipped. This only spares
@@ -43,12 +41,12 @@ func (s *seat) mayKeep(now time.Time) bool {
 // awaitMachines notes why the round may not begin, if it has not.
 func (s *stage) awaitMachines(now time.Time) {
 	s.noteSharers()
-	was := s.awaits
+	was, needy := s.awaits, s.whyNeedy(now)
 	s.awaits = ""
 	if !s.started() && !s.has((*seat).Known) {
-		s.awaits = cmp.Or(s.whyTooFewDisks(now, 0), s.whyUnseconded())
+		s.awaits = needy
 	}
-	if s.awaits == "" {
+	if needy == "" {
 		s.waitingSince = time.Time{}
 	} else {
 		s.waitingSince = cmp.Or(s.waitingSince, now)
@@ -93,12 +91,12 @@ func (s *stage) whyTooFewDisks(now time.Time, more int) string {
 	return "a production run keeps each step on two disks, and the stage has no second: " + cure
 }
 
-// whyStranded is for a production round that has lost its second disk after it began. It waits for that one until its deadline.
+// whyStranded is for a production round that has lost a machine after it began. It waits for that one until its deadline.
 func (s *stage) whyStranded(now time.Time) string {
 	if !s.isProduction() || !s.isOpen() || !s.started() || s.elapsed(now) < keepers.SilentAfter {
 		return ""
 	}
-	return s.whyTooFewDisks(now, 0)
+	return s.whyNeedy(now)
 }
 
 // whyUnseconded is empty unless the results that wait for a second computation have reached their bound.
@@ -115,33 +113,4 @@ func (s *stage) whyUnseconded() string {
 func (s *stage) holdsMicrobatches() bool {
 	waits := s.awaits != "" && !s.isDecided()
 	return s.isProduction() && (waits || s.registrar.AwaitsSecond(s.index))
-}
-
-// hasWaitedForHelp reports whether a round has been held for as long as those that it lacks may need to be back.
-func (s *stage) hasWaitedForHelp(now time.Time) bool {
-	patience := keepers.SilentAfter
-	if s.isFarFromPlan() {
-		patience = max(s.deadline, survey.SeatKeptFor)
-	}
-	return s.awaits != "" && now.Sub(s.waitingSince) >= patience
-}
-
-// isFarFromPlan reports whether the stage would skip many steps to reach the newest plan.
-func (s *stage) isFarFromPlan() bool {
-	return placement.IsFarBehind(s.step, s.plans.Newest().FirstStepIn(s.index))
-}
-
-// isHelpComing reports whether the newest plan brings the stage enough peers for the disks that it needs.
-func (s *stage) isHelpComing(now time.Time) bool {
-	coming := len(those(s.planned(), func(v *volunteer) bool {
-		seat := s.ownSeat(v.id)
-		return (seat == nil || seat.rests()) && v.isPresent(now) && !v.restsUnder(s.plans.Newest())
-	}))
-	return coming > 0 && s.whyTooFewDisks(now, coming) == ""
-}
-
-// givesWayToHelp reports whether a result that has so long lacked only disks should abort, for a plan that brings more. It waits for as long as a step takes, which its abort wastes.
-func (s *stage) givesWayToHelp(now time.Time, waited time.Duration) bool {
-	isNear := !controls.Halts(s.plans.Newest()) && !s.isFarFromPlan()
-	return isNear && waited > keepers.SilentAfter+max(keepers.SilentAfter, s.period()) && s.whyTooFewDisks(now, 0) != "" && s.isHelpComing(now)
 }

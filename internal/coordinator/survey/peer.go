@@ -45,6 +45,7 @@ func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placemen
 		MemoryBytes: float64(p.Hello.GetStageMemoryBytes()),
 		Contributes: !p.Weightless && !p.OffWork,
 		Paused:      p.OffWork && (p.Report.GetHasTrainer() || p.hasState()),
+		Keeps:       p.hasState() && !p.Silent,
 		Finishing:   p.Report.GetStanding().GetFinishing(),
 		Behind:      isBehind,
 		JustMoved:   (run.Pipelined && run.Begun && isBehind) || p.wouldFetchTwice() || checkpoint.HasJustMoved(p.Report.GetStanding()),

@@ -50,7 +50,8 @@ type Swarm struct {
 	Resting  []uint64             // those whom the newest plan idles, and nobody has woken
 	Links    *estimator.Estimator // it is only read
 	Holders  map[uint64]int       // as in placement.Swarm
-	Work     placement.Work       // without the microbatches
+	Needs    []placement.Need
+	Work     placement.Work // without the microbatches
 	Pipeline *pb.Pipeline
 	// CountsOnArchive says that one keeps the states, though it may be away.
 	CountsOnArchive bool
@@ -65,7 +66,7 @@ func (s *Surveyor) Describe(now time.Time, survey *Survey, run Run, swarm Swarm)
 	survey.work.NobodyRests = !swarm.CountsOnArchive && slices.ContainsFunc(swarm.Peers, Peer.hasState)
 	survey.work.NeedsThrees = swarm.CountsOnArchive && run.Stages[0].Last == nil && survey.work.StateBytes*float64(len(run.Stages)) > slowCopyBytes
 	survey.previous.Idled = swarm.Resting
-	survey.start, survey.swarm = survey.previous, placement.Swarm{Holders: swarm.Holders, Ports: map[int]placement.Port{}}
+	survey.start, survey.swarm = survey.previous, placement.Swarm{Holders: swarm.Holders, Needs: swarm.Needs, Ports: map[int]placement.Port{}}
 	for _, p := range swarm.Peers {
 		form := s.forms[p.ID]
 		survey.add(p, p.placed(form.steadied(now, p.figures(swarm.Links)), swarm.Links, run), swarm.Links)
@@ -98,6 +99,7 @@ func (s *Survey) priceMoves(peers []Peer) {
 // add takes a peer, with what it has shown of the network.
 func (s *Survey) add(p Peer, placed placement.Peer, links *estimator.Estimator) {
 	const boundless = 1e15
+	placed.Missing = slices.Contains(s.missing, p.ID)
 	if up, down, _ := links.Shared(p.ID); up.Limited || down.Limited {
 		placed.Port = links.PortOf(p.ID) + 1
 		s.swarm.Ports[placed.Port] = placement.Port{Up: min(boundless, up.Likely), Down: min(boundless, down.Likely)}
@@ -170,8 +172,7 @@ func (s *Survey) findWorkers(peers []Peer) {
 	// An idle trainer speaks for one step, which cannot end while a stage has nobody. So it counts if just that is lacking.
 	needsIdlers := len(atWork) >= s.work.Stages && len(slices.DeleteFunc(atWork, Peer.isIdle)) < s.work.Stages
 	for i, p := range peers {
-		s.swarm.Peers[i].Missing = slices.Contains(s.missing, p.ID)
-		s.swarm.Peers[i].Contributes = (needsIdlers || !p.isIdle()) && !p.OffWork && !s.swarm.Peers[i].Missing
+		s.swarm.Peers[i].Contributes = (needsIdlers || !p.isIdle()) && !p.OffWork && !slices.Contains(s.missing, p.ID)
 	}
 }
 
@@ -246,6 +247,13 @@ func (s *Survey) search() (placement.Plan, error) {
 	}
 	s.Prediction, err = placement.Predict(plan, s.swarm, s.work)
 	return plan, err
+}
+
+// MendOnly replaces what has been placed by a plan with no other moves than the stages' needs call for. Any that the newest has are kept.
+func (s *Survey) MendOnly(plan, newest placement.Plan) {
+	var err error
+	s.Placed, err = placement.Mend(plan, newest, s.swarm, s.work)
+	assert.That(err == nil, "a swarm that has been placed can be mended")
 }
 
 // Log tells what a pipeline's step should take, once that rests on measurements.

@@ -14,8 +14,8 @@ import (
 const (
 	// SeatKeptFor is how long a peer that nobody hears keeps its place in the plan.
 	SeatKeptFor = 30 * time.Second
-	// A pipeline runs at its weakest stage's pace, so it is planned without a worker long before that.
-	workMissedAfter = 8 * time.Second
+	// MissedAfter is when the plan stops counting on it, if others wait for its stage.
+	MissedAfter = 8 * time.Second
 	// With nobody coming or going, the plan is held against the measurements this often.
 	routineEvery = 30 * time.Second
 	// A plan sends every peer a new schedule, and the more peers there are, the more often one comes or goes.
@@ -82,7 +82,7 @@ type Answer struct {
 	Leaving      bool
 	IsLeftBehind bool // it is of a restored plan, and has not been heard since
 	Missed       bool // a step has committed without it
-	Pipes        bool // it has a part in a pipeline's steps
+	IsAwaited    bool // it works in a pipeline, or in a stage that waits for machines
 	Landmarks    int  // how many it has timed
 }
 

@@ -46,7 +46,7 @@ func (s *Surveyor) callRoll(now time.Time, book *plans.Book, answers []Answer) (
 				r.departures++
 			}
 			continue
-		case a.Pipes && a.Unheard >= workMissedAfter:
+		case a.IsAwaited && a.Unheard >= MissedAfter:
 			r.missing = append(r.missing, a.ID)
 		}
 		r.present, r.hasSighted = append(r.present, a.ID), r.hasSighted || a.Landmarks > s.landmarks[a.ID]

@@ -60,7 +60,7 @@ func TestAPipelineIsPlannedWithoutASilentWorkerWithinSeconds(t *testing.T) {
 	s, run := NewSurveyor(), Run{Plans: plans.Open([]*pb.Plan{plan}), Begun: true, Pipelined: true, Stages: []Stage{{}}}
 	s.surveyedAt = now
 	survey := func(unheard time.Duration) *Survey {
-		return s.Begin(now.Add(unheard), run, []Answer{{ID: 1, Pipes: true}, {ID: 2, Pipes: true, Unheard: unheard}, {ID: 3, Unheard: unheard}})
+		return s.Begin(now.Add(unheard), run, []Answer{{ID: 1, IsAwaited: true}, {ID: 2, IsAwaited: true, Unheard: unheard}, {ID: 3, Unheard: unheard}})
 	}
 	early, due, again := survey(5*time.Second), survey(9*time.Second), survey(10*time.Second)
 	if early != nil || due == nil || again != nil {

@@ -59,7 +59,7 @@ func (w *world) watchHalt() {
 // two other trainers, or the archive's script. So it does if its only trainer is disputed by a key that has gone,
 // or may have been under an earlier leader, and `status` names that key. But a stage of three can spare it a second.
 func (w *world) isHaltHopeless(t *term) bool {
-	if w.controls.GetComing() == nil || w.archiveComputes() {
+	if w.controls.GetComing() == nil || w.archiveComputes() || w.soundMachines() >= 2*int(w.settings.Stages) {
 		return false
 	}
 	for stage := range w.settings.Stages {

@@ -93,7 +93,7 @@ func (w *world) isBlocked(stage uint32) bool {
 }
 
 func (j *judge) wantsCheckpoint(stage uint32) *want {
-	newest, isShared := newestStep(j.present(stage)), !slices.ContainsFunc(j.w.lineOf(stage), func(other uint32) bool { return len(j.w.crew(other)) < 2 })
+	newest, isShared := newestStep(j.present(stage)), !slices.ContainsFunc(j.w.lineOf(stage), func(other uint32) bool { return len(j.w.trainersOf(other)) < 2 })
 	if isShared {
 		newest = newestStep(j.settled(stage))
 	}

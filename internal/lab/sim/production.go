@@ -32,6 +32,7 @@ func (w *world) answerCall(advice string) {
 	const spareMachines, takes = 6, 5 * time.Second // the spare ones are for after the faults
 	switch {
 	case !w.isProduction() || w.finished != nil || !strings.Contains(advice, "add a volunteer"):
+	case (w.now >= w.calmAt || w.isScarce) && w.spareMachines() >= 0:
 	case w.now >= w.calmAt:
 		w.recruit()
 	case w.now >= w.recruitedAt+takes && len(w.machines)+spareMachines < fewMachines:
@@ -55,7 +56,7 @@ func (w *world) countLastComputers() {
 		isMember := func(p *peer) bool {
 			return slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == p.id })
 		}
-		count := len(slices.DeleteFunc(w.crew(stage), func(p *peer) bool { return !isMember(p) }))
+		count := len(slices.DeleteFunc(w.trainersOf(stage), func(p *peer) bool { return !isMember(p) }))
 		if w.archiveComputes() {
 			count++
 		}

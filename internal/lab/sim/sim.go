@@ -86,6 +86,7 @@ type world struct {
 	isExodus   bool
 	isHasty    bool
 	isCustody  bool
+	isScarce   bool
 	isMixed    bool // the story of states
 	lag        *lag // mostly nil
 	// These make an archive story the one of disks.
@@ -181,7 +182,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isExodus {
 		story = Hangs
 	}
-	hasBadDisks, hasForger, isMixed := story == Disks, story == Lies, story == States || story == Custody
+	hasBadDisks, hasForger, isMixed := story == Disks, story == Lies, story == States || story == Custody || story == Scarcity
 	if hasBadDisks || hasForger || isMixed {
 		story = Archiving
 	}
@@ -210,7 +211,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isLagging {
 		w.lag = &lag{}
 	}
-	w.isCustody = Story(plain) == Custody
+	w.isCustody, w.isScarce = Story(plain) == Custody, Story(plain) == Scarcity
 	if hasGuard {
 		w.rogue = newRogue(honest, 0)
 	}
@@ -220,7 +221,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	w.chooseScripts(seed)
 	w.populate(seed)
 	w.judge.goesOn = true
-	w.brew()
+	if !w.isScarce {
+		w.brew()
+	}
 	if isLagging {
 		w.brewLag()
 	}
@@ -229,6 +232,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.brewHaste()
 	case story == Rogues:
 		w.brewRogue()
+	case w.isScarce:
+		w.brewScarcity(seed)
 	case isMixed:
 		if w.brewStates(seed); w.isCustody {
 			w.brewCustody(seed)
@@ -251,7 +256,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	case story != Hangs:
 		w.brewMishaps(seed, 3)
 	}
-	if w.archive != nil {
+	if w.archive != nil && !w.isScarce {
 		w.brewRot(seed)
 	}
 	if hasBadDisks {
@@ -374,7 +379,9 @@ func (w *world) chooseRun(seed uint64) int {
 		} else if w.story == Overlap || (w.looksAhead && seed%2 == 1) {
 			peers = max(peers, 6)
 		}
-		if w.chooseTraining(peers, seed); w.isMixed {
+		if w.chooseTraining(peers, seed); w.isScarce {
+			peers = w.chooseScarcity()
+		} else if w.isMixed {
 			peers = w.chooseCrews()
 		} else if w.story == Rogues {
 			peers = w.chooseRogues(seed)
