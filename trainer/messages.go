@@ -266,6 +266,8 @@ type Status struct {
 	LearningRateFactor float64 `json:"learning_rate_factor,omitempty"`
 	// Protocol is the version in which Step goes on.
 	Protocol int `json:"protocol,omitempty"`
+	// Trained is what the model has had before Step, if the run keeps that.
+	Trained *Trained `json:"trained,omitempty"`
 	// NeedsLoss says that the run's guard is to have a Loss with every gradient.
 	NeedsLoss bool `json:"needs_loss,omitempty"`
 	// Paused says that the organiser holds the run before Step, and Stopped that it has ended there.
@@ -320,6 +322,8 @@ type Recipe struct {
 	Ring bool `json:"ring,omitempty"`
 	// Overlap, in every stage of a pipeline, says that its trainers compute a step while the one before is open.
 	Overlap bool `json:"overlap,omitempty"`
+	// ByPlace says that the trainer chooses its samples by a task's Place. Give it if the Run has it.
+	ByPlace bool `json:"by_place,omitempty"`
 }
 
 // A Tensor is one of a stage's parameters.
@@ -353,6 +357,10 @@ type Run struct {
 	NamesDigests []string `json:"names_digests,omitempty"`
 	// Overlap says that a step is computed on the state of two steps before.
 	Overlap bool `json:"overlap,omitempty"`
+	// ByPlace says that the run goes by its place, or will if its first recipe says so.
+	ByPlace bool `json:"by_place,omitempty"`
+	// Trained comes with the answer to a request that has Since, if the run keeps that.
+	Trained *Trained `json:"trained,omitempty"`
 	// Edition is the number of the one whose recipe it is.
 	Edition uint64 `json:"edition,omitempty"`
 	// EditionName tells it from any other, though a restore gives numbers out again.
@@ -383,7 +391,9 @@ type Task struct {
 	Microbatch uint64 `json:"microbatch"`
 	// Before counts the microbatches of all earlier steps, as the organiser may change how many a step has.
 	Before uint64 `json:"microbatches_before,omitempty"`
-	Bytes  int    `json:"bytes"`
+	// Place stands in for Before if the run goes by its place.
+	Place *Place `json:"place,omitempty"`
+	Bytes int    `json:"bytes"`
 	// Shares says that the peer has taken the request's memory. Room, if set, has the input in place of Bytes, and is the
 	// trainer's again. So are the rooms that begin at Freed.
 	Shares bool  `json:"shares,omitempty"`

@@ -44,6 +44,8 @@ type Receipt struct {
 	// Microbatches, in a pipeline, is how many the step was to have, and MicrobatchesBefore the sum of that over all earlier steps.
 	Microbatches       int    `json:"microbatches,omitempty"`
 	MicrobatchesBefore uint64 `json:"microbatches_before"`
+	// Place, in a pipeline's commit, is where those begin. Unless the run goes by its place, that is MicrobatchesBefore.
+	Place *Place `json:"place,omitempty"`
 	// LostMicrobatches, in a pipeline, counts those of the step that the stage's average lacks.
 	LostMicrobatches int `json:"lost_microbatches,omitempty"`
 	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.

@@ -18,7 +18,7 @@ func TestAGrowingBatchRepeatsAndSkipsNoMicrobatch(t *testing.T) {
 				next.Surplus = Surplus(run, plan, next)
 				plan, count = next, 3
 			}
-			own := PipelineAt(run, plan, step)
+			own := PipelineAt(run, func(uint64) *pb.Plan { return plan }, nil, step)
 			if own.Microbatches != count || MicrobatchesBefore(own, step) != before || MicrobatchesBefore(own, step+1) != before+uint64(count) {
 				t.Errorf("with a change at step %d, step %d has %v, and not %d after %d", setAt, step, own, count, before)
 			}

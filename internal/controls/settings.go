@@ -79,8 +79,8 @@ func Pipeline(run *pb.Settings, plan *pb.Plan) *pb.Pipeline {
 	return pipeline
 }
 
-// PipelineAt is that of one step under its plan, or nil. MicrobatchesBefore is right with it for the next step too.
-func PipelineAt(run *pb.Settings, plan *pb.Plan, step uint64) *pb.Pipeline {
+// byNumber is PipelineAt as protocol 10 has it, in which all the steps before one count.
+func byNumber(run *pb.Settings, plan *pb.Plan, step uint64) *pb.Pipeline {
 	grown := Pipeline(run, plan)
 	if len(grown.GetGrowth()) == 0 {
 		return grown
@@ -112,14 +112,14 @@ func CheckGrowth(pipeline *pb.Pipeline) error {
 	return nil
 }
 
-// MicrobatchesBefore counts those of all steps before one, given that step's pipeline. Trainers choose their samples by it.
+// MicrobatchesBefore counts those of all steps before one, given that step's pipeline.
 func MicrobatchesBefore(pipeline *pb.Pipeline, step uint64) uint64 {
 	return uint64(pipeline.GetSurplus()) + (step-1)*uint64(pipeline.GetMicrobatches())
 }
 
-// Surplus is that of a plan, given the one before, which may be nil.
+// Surplus is that of a plan, given the one before, which may be nil. It counts until the run has an intake.
 func Surplus(run *pb.Settings, last, next *pb.Plan) int64 {
-	had := MicrobatchesBefore(PipelineAt(run, last, next.FirstStep), next.FirstStep)
+	had := MicrobatchesBefore(byNumber(run, last, next.FirstStep), next.FirstStep)
 	return int64(had - (next.FirstStep-1)*uint64(Pipeline(run, next).GetMicrobatches()))
 }
 

@@ -49,6 +49,9 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 	if refusal == nil && err == nil {
 		refusal, err = c.checkEdition(ctx, who, kept, theirs, reply)
 	}
+	if refusal == nil && err == nil {
+		err = c.describeData(ctx, theirs, reply)
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
@@ -84,6 +87,7 @@ func (c *Coordinator) checkModel(ctx context.Context, theirs, first *pb.Recipe_S
 func (c *Coordinator) describeRun(kept *pb.Recipe) *pb.RecipeReply {
 	run := recipe.Complete(c.ledger.Founding(), kept)
 	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues, Overlap: run.Pipeline.GetOverlap()}
+	reply.ByPlace = recipe.GoesByPlace(kept)
 	for stage := range run.Stages {
 		reply.ExtraValues = append(reply.ExtraValues, recipe.Of(kept, stage).GetExtraValues())
 		reply.NamesDigests = append(reply.NamesDigests, recipe.NamesDigest(recipe.Of(kept, stage)))

@@ -38,6 +38,7 @@ type term struct {
 	conductor *conductor.Conductor
 	settings  *pb.Settings
 	recipe    *pb.Recipe // the last that the conductor was told of
+	recalled  uint64     // the version of the controls whose intakes it has been told
 	routes    map[uint64]route
 	missing   map[uint32]missing // first weights, by stage
 	reports   chan incomingReport
@@ -110,6 +111,9 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	c.noteSteps(&t.witnesses, config.LastReceipts)
 	for _, plan := range config.Plans {
 		c.notePlan(t, plan)
+		if err := c.recallIntakes(t, plan.Controls); err != nil {
+			return err
+		}
 	}
 	c.log.Info("conducting", "epoch", claimed.Epoch)
 	c.tendCheckpoints(t) // no advice may go out without the first weights
@@ -330,6 +334,9 @@ func (c *Coordinator) plan(t *term) {
 		}
 		var survey *survey.Survey
 		latest := c.controls(t.ctx)
+		if c.recallIntakes(t, latest) != nil {
+			continue
+		}
 		c.tendCheckpoints(t)
 		polls, unread := c.openPolls(t.ctx, latest)
 		c.drive(t, func(now time.Time) {

@@ -18,6 +18,8 @@ type Learning struct {
 	// Samples are those of the whole run, less what it has given up.
 	Samples     float64 `json:"samples"`
 	SamplesPerS float64 `json:"samples_per_s"`
+	// PassedOver counts a pipeline's microbatches that the model has not been trained on, and that do not come again.
+	PassedOver uint64 `json:"passed_over,omitempty"`
 	// SamplesLeft is nil unless the trainers know the run's length.
 	SamplesLeft *float64 `json:"samples_left,omitempty"`
 	// Losses are those of the last steps whose trainers gave any, oldest first.
@@ -84,6 +86,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 		}
 		round.samplesSoFar = r.samples
 	}
+	r.counted = &pb.Receipt{Step: receipt.Step, Intake: receipt.Intake}
 	if back := receipt.Rollback(); back != nil {
 		r.lossCurve, r.trend = slices.DeleteFunc(r.lossCurve, func(l Loss) bool { return l.Step > back.ToStep }), trend{}
 	}
@@ -96,7 +99,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 func (r *Record) learning(now time.Time, verdict string) Learning {
 	learning := Learning{
 		Unit: unitOf(r.settings), Samples: r.whole.weight, SamplesLeft: r.whole.weightLeft, Losses: slices.Clone(r.lossCurve), Curve: r.whole.curve(), HeldOut: r.heldOut(),
-		Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep(),
+		Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep(), PassedOver: r.whole.passedOver,
 	}
 	if verdict == Healthy || verdict == Strained {
 		learning.SamplesPerS, learning.FinishAtMs = r.samplesPerS(), r.finishAtMs(now)

@@ -39,6 +39,7 @@ type Record struct {
 	peers     map[uint64]*Peer
 	plans     []Plan
 	lastPlan  *pb.Plan
+	counted   *pb.Receipt // as much of the last as a step's size follows from
 	notes     []Note
 	traffic   traffic
 	totals    Totals

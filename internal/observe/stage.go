@@ -44,7 +44,8 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 		}
 	case glance.PipingMs != nil:
 		stage.isPiping = true
-		done := float64(r.glance.MicrobatchesDone) / max(1, float64(controls.PipelineAt(r.settings, r.lastPlan, stage.Step).GetMicrobatches()))
+		pipeline := controls.PipelineAt(r.settings, func(uint64) *pb.Plan { return r.lastPlan }, r.counted, r.counted.GetStep()+1)
+		done := float64(r.glance.MicrobatchesDone) / max(1, float64(pipeline.GetMicrobatches()))
 		stage.Phase, stage.ElapsedS, stage.Progress = "microbatches", inSeconds(*glance.PipingMs), rounded(min(1, done))
 	case glance.Rehearsing:
 		stage.Phase = "measuring"

@@ -15,6 +15,7 @@ type wholeRun struct {
 	heldOut    []*pb.Exports_Loss
 	weight     float64
 	weightLeft *float64
+	passedOver uint64
 	// Each span has 2^halvings losses, but for the last.
 	spans    []lossSpan
 	halvings int
@@ -42,6 +43,7 @@ func (r *Record) Chronicled(after uint64, more *pb.Chronicle) (isTaken bool) {
 		w.weightLeft = more.WeightLeft
 	}
 	w.lastStep, w.rollbacks, w.heldOut = more.LastStep, more.Rollbacks, more.HeldOut
+	w.passedOver = more.PassedOver
 	for _, figures := range more.Steps {
 		if chronicle.IsGivenUp(w.rollbacks, figures.Step) {
 			continue

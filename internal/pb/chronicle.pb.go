@@ -36,7 +36,11 @@ type Figures struct {
 	LearningRate *float32 `protobuf:"fixed32,5,opt,name=learning_rate,json=learningRate,proto3,oneof" json:"learning_rate,omitempty"`
 	Norm         float32  `protobuf:"fixed32,6,opt,name=norm,proto3" json:"norm,omitempty"`
 	// The members of all stages that had a weight.
-	Workers       uint32 `protobuf:"varint,7,opt,name=workers,proto3" json:"workers,omitempty"`
+	Workers uint32 `protobuf:"varint,7,opt,name=workers,proto3" json:"workers,omitempty"`
+	// In a pipeline with an intake: those of this step, how many of them were left out, and all that have been passed over so far.
+	Microbatches  uint32 `protobuf:"varint,8,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	Lost          uint32 `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	PassedOver    uint64 `protobuf:"varint,10,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +124,27 @@ func (x *Figures) GetWorkers() uint32 {
 	return 0
 }
 
+func (x *Figures) GetMicrobatches() uint32 {
+	if x != nil {
+		return x.Microbatches
+	}
+	return 0
+}
+
+func (x *Figures) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *Figures) GetPassedOver() uint64 {
+	if x != nil {
+		return x.PassedOver
+	}
+	return 0
+}
+
 // A Chronicle is a stretch of a run. The ledger has pages with only steps, one with only held-out losses, and one with the rest.
 type Chronicle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +159,9 @@ type Chronicle struct {
 	// That of the steps whose receipts an older release had pruned.
 	WeightBefore float64 `protobuf:"fixed64,5,opt,name=weight_before,json=weightBefore,proto3" json:"weight_before,omitempty"`
 	// As in the last committed step's Course.
-	WeightLeft    *float64 `protobuf:"fixed64,6,opt,name=weight_left,json=weightLeft,proto3,oneof" json:"weight_left,omitempty"`
+	WeightLeft *float64 `protobuf:"fixed64,6,opt,name=weight_left,json=weightLeft,proto3,oneof" json:"weight_left,omitempty"`
+	// As in Figures, up to last_step.
+	PassedOver    uint64 `protobuf:"varint,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,11 +238,18 @@ func (x *Chronicle) GetWeightLeft() float64 {
 	return 0
 }
 
+func (x *Chronicle) GetPassedOver() uint64 {
+	if x != nil {
+		return x.PassedOver
+	}
+	return 0
+}
+
 var File_swarmweave_v1_chronicle_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_chronicle_proto_rawDesc = "" +
 	"\n" +
-	"\x1dswarmweave/v1/chronicle.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/state.proto\"\xd6\x01\n" +
+	"\x1dswarmweave/v1/chronicle.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/state.proto\"\xaf\x02\n" +
 	"\aFigures\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x17\n" +
@@ -223,9 +257,14 @@ const file_swarmweave_v1_chronicle_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12(\n" +
 	"\rlearning_rate\x18\x05 \x01(\x02H\x01R\flearningRate\x88\x01\x01\x12\x12\n" +
 	"\x04norm\x18\x06 \x01(\x02R\x04norm\x12\x18\n" +
-	"\aworkers\x18\a \x01(\rR\aworkersB\a\n" +
+	"\aworkers\x18\a \x01(\rR\aworkers\x12\"\n" +
+	"\fmicrobatches\x18\b \x01(\rR\fmicrobatches\x12\x12\n" +
+	"\x04lost\x18\t \x01(\rR\x04lost\x12\x1f\n" +
+	"\vpassed_over\x18\n" +
+	" \x01(\x04R\n" +
+	"passedOverB\a\n" +
 	"\x05_lossB\x10\n" +
-	"\x0e_learning_rate\"\xa0\x02\n" +
+	"\x0e_learning_rate\"\xc1\x02\n" +
 	"\tChronicle\x12,\n" +
 	"\x05steps\x18\x01 \x03(\v2\x16.swarmweave.v1.FiguresR\x05steps\x126\n" +
 	"\bheld_out\x18\x02 \x03(\v2\x1b.swarmweave.v1.Exports.LossR\aheldOut\x12\x1b\n" +
@@ -233,7 +272,9 @@ const file_swarmweave_v1_chronicle_proto_rawDesc = "" +
 	"\trollbacks\x18\x04 \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12#\n" +
 	"\rweight_before\x18\x05 \x01(\x01R\fweightBefore\x12$\n" +
 	"\vweight_left\x18\x06 \x01(\x01H\x00R\n" +
-	"weightLeft\x88\x01\x01B\x0e\n" +
+	"weightLeft\x88\x01\x01\x12\x1f\n" +
+	"\vpassed_over\x18\a \x01(\x04R\n" +
+	"passedOverB\x0e\n" +
 	"\f_weight_leftB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (

@@ -862,6 +862,8 @@ type Schedule struct {
 	Guarded bool `protobuf:"varint,210,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	// The guard is to have a loss with every gradient.
 	NeedsLoss bool `protobuf:"varint,211,opt,name=needs_loss,json=needsLoss,proto3" json:"needs_loss,omitempty"`
+	// Before this step, with only the steps and their weight.
+	Intake *Intake `protobuf:"bytes,1040,opt,name=intake,proto3" json:"intake,omitempty"`
 	// The set of chunks that have changed hands in this attempt.
 	MovedChunks []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
 	// Only in a large stage.
@@ -1063,6 +1065,13 @@ func (x *Schedule) GetNeedsLoss() bool {
 		return x.NeedsLoss
 	}
 	return false
+}
+
+func (x *Schedule) GetIntake() *Intake {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
 }
 
 func (x *Schedule) GetMovedChunks() []byte {
@@ -3553,7 +3562,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/probe.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1bswarmweave/v1/witness.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/probe.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1aswarmweave/v1/intake.proto\x1a\x1bswarmweave/v1/witness.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3618,7 +3627,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\x9f\n" +
+	"patienceMs\"\xcf\n" +
 	"\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3647,7 +3656,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x19\n" +
 	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12\x1e\n" +
 	"\n" +
-	"needs_loss\x18\xd3\x01 \x01(\bR\tneedsLoss\x12!\n" +
+	"needs_loss\x18\xd3\x01 \x01(\bR\tneedsLoss\x12.\n" +
+	"\x06intake\x18\x90\b \x01(\v2\x15.swarmweave.v1.IntakeR\x06intake\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
 	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x12\"\n" +
 	"\fnot_training\x18\xe6\x01 \x01(\rR\vnotTraining\x12\"\n" +
@@ -3986,37 +3996,38 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(Controls_State)(0),         // 42: swarmweave.v1.Controls.State
 	(*Edition)(nil),             // 43: swarmweave.v1.Edition
 	(*Bounds)(nil),              // 44: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 45: swarmweave.v1.Receipt
-	(*WorkOrder)(nil),           // 46: swarmweave.v1.WorkOrder
-	(*Source_Holder)(nil),       // 47: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 48: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 49: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 50: swarmweave.v1.Position
-	(*Controls)(nil),            // 51: swarmweave.v1.Controls
-	(*Measures)(nil),            // 52: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 53: swarmweave.v1.Sketch
-	(*Course)(nil),              // 54: swarmweave.v1.Course
-	(*Host)(nil),                // 55: swarmweave.v1.Host
-	(*WorkReport)(nil),          // 56: swarmweave.v1.WorkReport
-	(*Standing)(nil),            // 57: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 58: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 59: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 60: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 61: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 62: swarmweave.v1.DealRequest
-	(*Probe)(nil),               // 63: swarmweave.v1.Probe
-	(*CheckpointsRequest)(nil),  // 64: swarmweave.v1.CheckpointsRequest
-	(*CopyRequest)(nil),         // 65: swarmweave.v1.CopyRequest
-	(*Offer)(nil),               // 66: swarmweave.v1.Offer
-	(*RecipeReply)(nil),         // 67: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 68: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 69: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 70: swarmweave.v1.Dealt
-	(*Finding)(nil),             // 71: swarmweave.v1.Finding
-	(*Checkpoints)(nil),         // 72: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 73: swarmweave.v1.Volunteer
-	(*CopyReply)(nil),           // 74: swarmweave.v1.CopyReply
-	(*Wanted)(nil),              // 75: swarmweave.v1.Wanted
+	(*Intake)(nil),              // 45: swarmweave.v1.Intake
+	(*Receipt)(nil),             // 46: swarmweave.v1.Receipt
+	(*WorkOrder)(nil),           // 47: swarmweave.v1.WorkOrder
+	(*Source_Holder)(nil),       // 48: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 49: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 50: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 51: swarmweave.v1.Position
+	(*Controls)(nil),            // 52: swarmweave.v1.Controls
+	(*Measures)(nil),            // 53: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 54: swarmweave.v1.Sketch
+	(*Course)(nil),              // 55: swarmweave.v1.Course
+	(*Host)(nil),                // 56: swarmweave.v1.Host
+	(*WorkReport)(nil),          // 57: swarmweave.v1.WorkReport
+	(*Standing)(nil),            // 58: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 59: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 60: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 61: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 62: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 63: swarmweave.v1.DealRequest
+	(*Probe)(nil),               // 64: swarmweave.v1.Probe
+	(*CheckpointsRequest)(nil),  // 65: swarmweave.v1.CheckpointsRequest
+	(*CopyRequest)(nil),         // 66: swarmweave.v1.CopyRequest
+	(*Offer)(nil),               // 67: swarmweave.v1.Offer
+	(*RecipeReply)(nil),         // 68: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 69: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 70: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 71: swarmweave.v1.Dealt
+	(*Finding)(nil),             // 72: swarmweave.v1.Finding
+	(*Checkpoints)(nil),         // 73: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 74: swarmweave.v1.Volunteer
+	(*CopyReply)(nil),           // 75: swarmweave.v1.CopyReply
+	(*Wanted)(nil),              // 76: swarmweave.v1.Wanted
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	35, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -4032,89 +4043,90 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	42, // 10: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
 	43, // 11: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
 	44, // 12: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	25, // 13: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	28, // 14: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	29, // 15: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	12, // 16: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	30, // 17: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	11, // 18: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	13, // 19: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	45, // 20: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	11, // 21: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	46, // 22: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
-	13, // 23: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	14, // 24: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	47, // 25: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	47, // 26: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	48, // 27: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	49, // 28: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	50, // 29: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	16, // 30: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	51, // 31: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	15, // 32: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	36, // 33: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	45, // 34: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
-	12, // 35: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	11, // 36: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	31, // 37: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	20, // 38: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	52, // 39: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	32, // 40: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	33, // 41: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	53, // 42: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	54, // 43: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
-	39, // 44: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
-	18, // 45: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	55, // 46: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
-	22, // 47: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	23, // 48: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	19, // 49: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	24, // 50: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	56, // 51: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
-	21, // 52: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	57, // 53: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	58, // 54: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	35, // 55: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	36, // 56: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
-	36, // 57: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	34, // 58: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	27, // 59: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	26, // 60: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 61: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 62: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	59, // 63: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	60, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	61, // 65: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	62, // 66: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	63, // 67: swarmweave.v1.Coordinator.Compare:input_type -> swarmweave.v1.Probe
-	24, // 68: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 69: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	64, // 70: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 71: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 72: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	7,  // 73: swarmweave.v1.Coordinator.ReadCredit:input_type -> swarmweave.v1.CreditRequest
-	65, // 74: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
-	66, // 75: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
-	2,  // 76: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 77: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	67, // 78: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	68, // 79: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	69, // 80: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	70, // 81: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	71, // 82: swarmweave.v1.Coordinator.Compare:output_type -> swarmweave.v1.Finding
-	17, // 83: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	45, // 84: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	72, // 85: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	73, // 86: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 87: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	8,  // 88: swarmweave.v1.Coordinator.ReadCredit:output_type -> swarmweave.v1.Credit
-	74, // 89: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
-	75, // 90: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
-	76, // [76:91] is the sub-list for method output_type
-	61, // [61:76] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	45, // 13: swarmweave.v1.Schedule.intake:type_name -> swarmweave.v1.Intake
+	25, // 14: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	28, // 15: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	29, // 16: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	12, // 17: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	30, // 18: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	11, // 19: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	13, // 20: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	46, // 21: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	11, // 22: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	47, // 23: swarmweave.v1.Order.work:type_name -> swarmweave.v1.WorkOrder
+	13, // 24: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	14, // 25: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	48, // 26: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	48, // 27: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	49, // 28: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	50, // 29: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	51, // 30: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	16, // 31: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	52, // 32: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	15, // 33: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	36, // 34: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	46, // 35: swarmweave.v1.Order.last_steps:type_name -> swarmweave.v1.Receipt
+	12, // 36: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	11, // 37: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	31, // 38: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	20, // 39: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	53, // 40: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	32, // 41: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	33, // 42: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	54, // 43: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	55, // 44: swarmweave.v1.HandIn.course:type_name -> swarmweave.v1.Course
+	39, // 45: swarmweave.v1.HandIn.contributions:type_name -> swarmweave.v1.Contribution
+	18, // 46: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	56, // 47: swarmweave.v1.Report.host:type_name -> swarmweave.v1.Host
+	22, // 48: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	23, // 49: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	19, // 50: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	24, // 51: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	57, // 52: swarmweave.v1.Report.work:type_name -> swarmweave.v1.WorkReport
+	21, // 53: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	58, // 54: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	59, // 55: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	35, // 56: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	36, // 57: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	36, // 58: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	34, // 59: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	27, // 60: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	26, // 61: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 62: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 63: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	60, // 64: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	61, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	62, // 66: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	63, // 67: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	64, // 68: swarmweave.v1.Coordinator.Compare:input_type -> swarmweave.v1.Probe
+	24, // 69: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 70: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	65, // 71: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 72: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 73: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	7,  // 74: swarmweave.v1.Coordinator.ReadCredit:input_type -> swarmweave.v1.CreditRequest
+	66, // 75: swarmweave.v1.Coordinator.Copy:input_type -> swarmweave.v1.CopyRequest
+	67, // 76: swarmweave.v1.Coordinator.GiveBack:input_type -> swarmweave.v1.Offer
+	2,  // 77: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 78: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	68, // 79: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	69, // 80: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	70, // 81: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	71, // 82: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	72, // 83: swarmweave.v1.Coordinator.Compare:output_type -> swarmweave.v1.Finding
+	17, // 84: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	46, // 85: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	73, // 86: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	74, // 87: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 88: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	8,  // 89: swarmweave.v1.Coordinator.ReadCredit:output_type -> swarmweave.v1.Credit
+	75, // 90: swarmweave.v1.Coordinator.Copy:output_type -> swarmweave.v1.CopyReply
+	76, // 91: swarmweave.v1.Coordinator.GiveBack:output_type -> swarmweave.v1.Wanted
+	77, // [77:92] is the sub-list for method output_type
+	62, // [62:77] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -4131,6 +4143,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_step_proto_init()
+	file_swarmweave_v1_intake_proto_init()
 	file_swarmweave_v1_witness_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[9].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}

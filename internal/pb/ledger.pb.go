@@ -1451,6 +1451,8 @@ type Receipt struct {
 	// In a pipeline: those of this step, and of all before it.
 	Microbatches       uint32 `protobuf:"varint,591,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
 	MicrobatchesBefore uint64 `protobuf:"varint,592,opt,name=microbatches_before,json=microbatchesBefore,proto3" json:"microbatches_before,omitempty"`
+	// After this step. Protocol 10 has none, nor have stages that are no pipeline.
+	Intake *Intake `protobuf:"bytes,1040,opt,name=intake,proto3" json:"intake,omitempty"`
 	// An archive had the round's result on disk when it ended.
 	Deposited bool `protobuf:"varint,140,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// A seat has had a saved state, in this step or an earlier one. So a new leader knows that there is something to archive.
@@ -1684,6 +1686,13 @@ func (x *Receipt) GetMicrobatchesBefore() uint64 {
 		return x.MicrobatchesBefore
 	}
 	return 0
+}
+
+func (x *Receipt) GetIntake() *Intake {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
 }
 
 func (x *Receipt) GetDeposited() bool {
@@ -3489,7 +3498,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\"\xa3\x04\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1aswarmweave/v1/intake.proto\"\xa3\x04\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -3632,7 +3641,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\xc9\x14\n" +
+	"\f_weight_left\"\xf9\x14\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3656,7 +3665,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x10factor_announced\x18\xd7\x06 \x01(\bR\x0ffactorAnnounced\x121\n" +
 	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12#\n" +
 	"\fmicrobatches\x18\xcf\x04 \x01(\rR\fmicrobatches\x120\n" +
-	"\x13microbatches_before\x18\xd0\x04 \x01(\x04R\x12microbatchesBefore\x12\x1d\n" +
+	"\x13microbatches_before\x18\xd0\x04 \x01(\x04R\x12microbatchesBefore\x12.\n" +
+	"\x06intake\x18\x90\b \x01(\v2\x15.swarmweave.v1.IntakeR\x06intake\x12\x1d\n" +
 	"\tdeposited\x18\x8c\x01 \x01(\bR\tdeposited\x12\x1b\n" +
 	"\bstateful\x18\x94\x01 \x01(\bR\bstateful\x12 \n" +
 	"\vstate_named\x18\xa0\x06 \x01(\bR\n" +
@@ -3884,13 +3894,14 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Span)(nil),           // 42: swarmweave.v1.Span
 	(*Verdict)(nil),        // 43: swarmweave.v1.Verdict
 	(*ValueSpan)(nil),      // 44: swarmweave.v1.ValueSpan
-	(*StepKey)(nil),        // 45: swarmweave.v1.StepKey
-	(*Repair)(nil),         // 46: swarmweave.v1.Repair
-	(*Rollback)(nil),       // 47: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 48: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 49: swarmweave.v1.Guard
-	(*Mark)(nil),           // 50: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 51: swarmweave.v1.Contribution
+	(*Intake)(nil),         // 45: swarmweave.v1.Intake
+	(*StepKey)(nil),        // 46: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 47: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 48: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 49: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 50: swarmweave.v1.Guard
+	(*Mark)(nil),           // 51: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 52: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	37, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -3921,50 +3932,51 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	31, // 25: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
 	32, // 26: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	8,  // 27: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	45, // 28: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
-	46, // 29: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
-	47, // 30: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	24, // 31: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
-	48, // 32: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	48, // 33: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 34: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	13, // 35: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	33, // 36: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	49, // 37: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 38: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
-	16, // 39: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	34, // 40: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	21, // 41: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	19, // 42: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	21, // 43: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	19, // 44: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	50, // 45: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	25, // 46: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
-	21, // 47: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	21, // 48: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	21, // 49: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	21, // 50: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	35, // 51: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	21, // 52: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
-	20, // 53: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	21, // 54: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	25, // 55: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	27, // 56: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
-	28, // 57: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	25, // 58: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Stamp
-	25, // 59: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
-	36, // 60: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
-	21, // 61: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
-	21, // 62: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
-	29, // 63: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 64: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	51, // 65: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	20, // 66: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	45, // 28: swarmweave.v1.Receipt.intake:type_name -> swarmweave.v1.Intake
+	46, // 29: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	47, // 30: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	48, // 31: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	24, // 32: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
+	49, // 33: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	49, // 34: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 35: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	13, // 36: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	33, // 37: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	50, // 38: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	14, // 39: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
+	16, // 40: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	34, // 41: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	21, // 42: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	19, // 43: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	21, // 44: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	19, // 45: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	51, // 46: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	25, // 47: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
+	21, // 48: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	21, // 49: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	21, // 50: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	21, // 51: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	35, // 52: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	21, // 53: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
+	20, // 54: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	21, // 55: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	25, // 56: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	27, // 57: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	28, // 58: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	25, // 59: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Stamp
+	25, // 60: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	36, // 61: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	21, // 62: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	21, // 63: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	29, // 64: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 65: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	52, // 66: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	20, // 67: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -3978,6 +3990,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_step_proto_init()
+	file_swarmweave_v1_intake_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}

@@ -44,7 +44,11 @@ type Pipeline struct {
 	// Only in an order: as in its plan.
 	Surplus int64 `protobuf:"zigzag64,590,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// Only in the run's settings, in order. A count that the organiser sets replaces them.
-	Growth        []*Pipeline_Phase `protobuf:"bytes,720,rep,name=growth,proto3" json:"growth,omitempty"`
+	Growth []*Pipeline_Phase `protobuf:"bytes,720,rep,name=growth,proto3" json:"growth,omitempty"`
+	// Its trainers choose their samples by a step's place, so an aborted step's come again. The recipe decides this.
+	ByPlace bool `protobuf:"varint,1040,opt,name=by_place,json=byPlace,proto3" json:"by_place,omitempty"`
+	// Only in an order, and only then.
+	Place         *Place `protobuf:"bytes,1041,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,7 +153,21 @@ func (x *Pipeline) GetGrowth() []*Pipeline_Phase {
 	return nil
 }
 
-// A Phase is early steps that have fewer microbatches, from the one after the phase before.
+func (x *Pipeline) GetByPlace() bool {
+	if x != nil {
+		return x.ByPlace
+	}
+	return false
+}
+
+func (x *Pipeline) GetPlace() *Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+// A Phase is early steps that have fewer microbatches, from the one after the phase before. Only those that the model has count.
 type Pipeline_Phase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastStep      uint64                 `protobuf:"varint,1,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
@@ -206,7 +224,7 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\"\xbb\x03\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/intake.proto\"\x84\x04\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12$\n" +
@@ -217,7 +235,9 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
 	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\x126\n" +
-	"\x06growth\x18\xd0\x05 \x03(\v2\x1d.swarmweave.v1.Pipeline.PhaseR\x06growth\x1aH\n" +
+	"\x06growth\x18\xd0\x05 \x03(\v2\x1d.swarmweave.v1.Pipeline.PhaseR\x06growth\x12\x1a\n" +
+	"\bby_place\x18\x90\b \x01(\bR\abyPlace\x12+\n" +
+	"\x05place\x18\x91\b \x01(\v2\x14.swarmweave.v1.PlaceR\x05place\x1aH\n" +
 	"\x05Phase\x12\x1b\n" +
 	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatchesB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -238,14 +258,16 @@ var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 2
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Pipeline)(nil),       // 0: swarmweave.v1.Pipeline
 	(*Pipeline_Phase)(nil), // 1: swarmweave.v1.Pipeline.Phase
+	(*Place)(nil),          // 2: swarmweave.v1.Place
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	1, // 0: swarmweave.v1.Pipeline.growth:type_name -> swarmweave.v1.Pipeline.Phase
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: swarmweave.v1.Pipeline.place:type_name -> swarmweave.v1.Place
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -253,6 +275,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 	if File_swarmweave_v1_pipeline_proto != nil {
 		return
 	}
+	file_swarmweave_v1_intake_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -295,8 +295,12 @@ type RecipeReply struct {
 	// What each of those was then.
 	Earlier []string `protobuf:"bytes,592,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Another trainer has yet to give the edition's recipe, so this one is neither accepted nor refused.
-	Awaited       bool `protobuf:"varint,591,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	Overlap       bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	Awaited bool `protobuf:"varint,591,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Overlap bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	// The run goes by its place, or will if its first recipe says so.
+	ByPlace bool `protobuf:"varint,1040,opt,name=by_place,json=byPlace,proto3" json:"by_place,omitempty"`
+	// If the run keeps one, and the request names an earlier edition.
+	Intake        *Intake `protobuf:"bytes,1041,opt,name=intake,proto3" json:"intake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +403,20 @@ func (x *RecipeReply) GetOverlap() bool {
 		return x.Overlap
 	}
 	return false
+}
+
+func (x *RecipeReply) GetByPlace() bool {
+	if x != nil {
+		return x.ByPlace
+	}
+	return false
+}
+
+func (x *RecipeReply) GetIntake() *Intake {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
 }
 
 // FirstWeights name a stage's state of step 0.
@@ -855,6 +873,8 @@ type Recipe_Stage struct {
 	Ring bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
 	// In every stage of a pipeline, or in none: see Pipeline.
 	Overlap bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	// Its trainer can choose samples by a step's place. If the first of each stage can, all must.
+	ByPlace bool `protobuf:"varint,1040,opt,name=by_place,json=byPlace,proto3" json:"by_place,omitempty"`
 	// Names the settings that are as they would be if they did not exist. The run's recipe may lack those.
 	Implied []string `protobuf:"bytes,200,rep,name=implied,proto3" json:"implied,omitempty"`
 	// A TensorList in one frame of zstd. It stands for the tensors between machines and in the ledger.
@@ -945,6 +965,13 @@ func (x *Recipe_Stage) GetRing() bool {
 func (x *Recipe_Stage) GetOverlap() bool {
 	if x != nil {
 		return x.Overlap
+	}
+	return false
+}
+
+func (x *Recipe_Stage) GetByPlace() bool {
+	if x != nil {
+		return x.ByPlace
 	}
 	return false
 }
@@ -1054,14 +1081,14 @@ var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x99\x06\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\x1a\x1aswarmweave/v1/intake.proto\"\xb5\x06\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
 	"\freplacements\x18\x02 \x01(\x04R\freplacements\x12\x19\n" +
 	"\aedition\x18\xce\x04 \x01(\x04R\aedition\x12\x13\n" +
 	"\x04code\x18\xcf\x04 \x01(\fR\x04code\x12\x1a\n" +
 	"\x05since\x18\xd0\x04 \x01(\x04H\x00R\x05since\x88\x01\x01\x121\n" +
-	"\x05votes\x18\xf6\x04 \x03(\v2\x1a.swarmweave.v1.Recipe.VoteR\x05votes\x1a\x99\x03\n" +
+	"\x05votes\x18\xf6\x04 \x03(\v2\x1a.swarmweave.v1.Recipe.VoteR\x05votes\x1a\xb5\x03\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
@@ -1070,7 +1097,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
 	"\abackers\x18\x06 \x03(\x06R\abackers\x12\x12\n" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x12\x19\n" +
-	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
+	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x1a\n" +
+	"\bby_place\x18\x90\b \x01(\bR\abyPlace\x12\x19\n" +
 	"\aimplied\x18\xc8\x01 \x03(\tR\aimplied\x12&\n" +
 	"\x0epacked_tensors\x18\xe6\x01 \x01(\fR\rpackedTensors\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
@@ -1100,7 +1128,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
 	"typeInFile\x12 \n" +
 	"\vsent_values\x18\xbc\x05 \x01(\x04R\n" +
-	"sentValues\"\xb0\x02\n" +
+	"sentValues\"\xfc\x02\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
@@ -1111,7 +1139,9 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\achanged\x18\xce\x04 \x03(\tR\achanged\x12\x19\n" +
 	"\aearlier\x18\xd0\x04 \x03(\tR\aearlier\x12\x19\n" +
 	"\aawaited\x18\xcf\x04 \x01(\bR\aawaited\x12\x19\n" +
-	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\"\xa8\x01\n" +
+	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x1a\n" +
+	"\bby_place\x18\x90\b \x01(\bR\abyPlace\x12.\n" +
+	"\x06intake\x18\x91\b \x01(\v2\x15.swarmweave.v1.IntakeR\x06intake\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +
@@ -1178,27 +1208,29 @@ var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*Recipe_Vote)(nil),         // 11: swarmweave.v1.Recipe.Vote
 	nil,                         // 12: swarmweave.v1.Recipe.Stage.SettingsEntry
 	nil,                         // 13: swarmweave.v1.WeightsFile.SettingsEntry
-	(*Snapshot)(nil),            // 14: swarmweave.v1.Snapshot
+	(*Intake)(nil),              // 14: swarmweave.v1.Intake
+	(*Snapshot)(nil),            // 15: swarmweave.v1.Snapshot
 }
 var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
 	10, // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
 	11, // 1: swarmweave.v1.Recipe.votes:type_name -> swarmweave.v1.Recipe.Vote
 	2,  // 2: swarmweave.v1.TensorList.tensors:type_name -> swarmweave.v1.Tensor
-	14, // 3: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
-	14, // 4: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
-	14, // 5: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
-	14, // 6: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
-	4,  // 7: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
-	2,  // 8: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
-	2,  // 9: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
-	13, // 10: swarmweave.v1.WeightsFile.settings:type_name -> swarmweave.v1.WeightsFile.SettingsEntry
-	2,  // 11: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	12, // 12: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 3: swarmweave.v1.RecipeReply.intake:type_name -> swarmweave.v1.Intake
+	15, // 4: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
+	15, // 5: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
+	15, // 6: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
+	15, // 7: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
+	4,  // 8: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
+	2,  // 9: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
+	2,  // 10: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
+	13, // 11: swarmweave.v1.WeightsFile.settings:type_name -> swarmweave.v1.WeightsFile.SettingsEntry
+	2,  // 12: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
+	12, // 13: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_recipe_proto_init() }
@@ -1207,6 +1239,7 @@ func file_swarmweave_v1_recipe_proto_init() {
 		return
 	}
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_intake_proto_init()
 	file_swarmweave_v1_recipe_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

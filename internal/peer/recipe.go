@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/transport/control"
@@ -49,7 +50,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
 		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number,
-		Changed: reply.Changed, Earlier: reply.Earlier, EditionName: edition.Name(),
+		Changed: reply.Changed, Earlier: reply.Earlier, EditionName: edition.Name(), ByPlace: reply.ByPlace, Trained: view.Trained(reply.Intake),
 	}}, nil
 }
 
@@ -107,7 +108,7 @@ func whyAwaited(edition *pb.Edition) string {
 func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 	message := &pb.Recipe{}
 	for _, given := range stages {
-		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring, Overlap: given.Overlap, Implied: given.Implied}
+		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring, Overlap: given.Overlap, Implied: given.Implied, ByPlace: given.ByPlace}
 		for _, t := range given.Tensors {
 			stage.Tensors = append(stage.Tensors, &pb.Tensor{
 				Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName, Buffer: t.Buffer, TiedNames: t.TiedNames,

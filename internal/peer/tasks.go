@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/quick"
@@ -109,7 +110,7 @@ func (w *workbench) give(task core.Compute) {
 	w.inputBytes += uint64(len(task.Input))
 	w.decoded <- w.decodeTask(taskEvents[task.Pass], trainer.Task{
 		Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: task.MostBytes,
-		MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step),
+		MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step), Place: view.Place(task.Pipeline.GetPlace()),
 	}, task.Input)
 }
 

@@ -17,6 +17,42 @@ class Message:
 
 
 @dataclass(frozen=True)
+class Trained(Message):
+    """What the model has had, less the steps of release 0.3.0 and earlier, whose last was of `edition_before`."""
+
+    steps: int
+    weight: float
+    edition_before: int = 0
+    editions: Sequence[int] = ()  # only in a `Run`: all that have ever committed a step
+    last_edition: int | None = None  # and the one that did so last
+
+
+@dataclass(frozen=True)
+class Place(Message):
+    """Where a step's microbatches begin in the run's data.
+
+    Each of the `gaps` is a count of trained microbatches, and by how many skipped ones all that is due from there on
+    comes later.
+    """
+
+    first: int
+    gaps: tuple[tuple[int, int], ...] = ()
+
+    @classmethod
+    def parse(cls, json: Json) -> Self:
+        return cls(json["first"], tuple(map(tuple, json.get("gaps", ()))))
+
+    @classmethod
+    def of(cls, step: Json) -> Self:
+        """That of a task or a receipt. One that has none goes by the microbatches of all earlier steps."""
+        return cls.parse(step.get("place") or {"first": step.get("microbatches_before", 0)})
+
+
+def _with_trained(json: Json) -> Json:
+    return json | {"trained": json.get("trained") and Trained.parse(json["trained"])}
+
+
+@dataclass(frozen=True)
 class Status(Message):
     """What a peer knows of itself. It has `joined` once it is placed, and is `ready` once its link is measured."""
 
@@ -41,6 +77,11 @@ class Status(Message):
     learning_rate_factor: float = 1.0  # the organiser's, for the local steps of `step`
     needs_loss: bool = False  # with every gradient, for the run's guard
     archive: bool = False  # the script runs under `swarmweave archive`, where it only follows the run
+    trained: Trained | None = None  # before `step`
+
+    @classmethod
+    def parse(cls, json: Json) -> Self:
+        return super().parse(_with_trained(json))
 
 
 @dataclass(frozen=True)
@@ -57,6 +98,12 @@ class Run(Message):
     edition_name: str = ""
     changed: Sequence[str] = ()
     earlier: Sequence[str] = ()  # what each of those settings was
+    by_place: bool = False  # it goes by its place, or will if its first recipe says so
+    trained: Trained | None = None  # if an earlier edition was asked about
+
+    @classmethod
+    def parse(cls, json: Json) -> Self:
+        return super().parse(_with_trained(json))
 
 
 @dataclass(frozen=True)
@@ -126,6 +173,7 @@ class Receipt(Message):
     edition: int = 0  # counts the organiser's changes of code or recipe
     microbatches: int = 0  # in a pipeline, those that the step was to have
     microbatches_before: int = 0  # and all earlier steps together
+    place: Place | None = None  # of a pipeline's commit
     aborted: str = ""
     cause: str = ""  # in a pipeline, the kind of an abort
     repairs: Sequence[Repair] = ()
@@ -149,4 +197,4 @@ class Receipt(Message):
         suspended = tuple(Drop.parse(drop) for drop in json.get("suspended", []))
         repairs = tuple(Repair.parse(repair) for repair in json.get("repairs", []))
         lists = {"listed": members, "dropped": dropped, "suspended": suspended, "repairs": repairs}
-        return super().parse(json | lists | {"rolled_back_to": back})
+        return super().parse(json | lists | {"rolled_back_to": back, "place": json.get("place") and Place.of(json)})

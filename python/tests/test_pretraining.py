@@ -145,7 +145,7 @@ def test_muon_with_a_decay_that_an_edition_orders(run, monkeypatch, stages, over
     job = run.train(**given, tokens=12 * STEP_TOKENS, decay_tokens=4 * STEP_TOKENS)
 
     for index, receipt in enumerate(run.commits() if stages > 1 else ()):
-        batches[index] = torch.cat([job.microbatch(receipt.microbatches_before + n) for n in (0, 1)])
+        batches[index] = torch.cat([job.microbatch(receipt.place.first + n) for n in (0, 1)])
     shares, norms = [0.5, *[1] * 8, 0.75, 0.5, 0.25], []
     first, model = plainly(job, [batches[index] for index in range(12)], shares, norms)
     history = run.history()
@@ -214,7 +214,9 @@ def test_a_batch_grows_and_the_rate_follows_the_tokens(run, monkeypatch, stages,
     given |= {"growth": [[3 * 15, 1], [8 * 15, 2]], "warmup_tokens": 5 * 15, "tokens": 21 * 15, "decay_tokens": 13 * 15}
     counts, shares = [1, 1, 1, 2, 2, 2, 4, 4, 4], [0.2, 0.4, 0.6, 1, 1, 1, 12 / 14, 8 / 14, 4 / 14]
     read, microbatch = set(), Job.microbatch
-    monkeypatch.setattr(Job, "microbatch", lambda job, number: read.add(number) or microbatch(job, number))
+    monkeypatch.setattr(
+        Job, "microbatch", lambda job, number, *gaps: read.add(number) or microbatch(job, number, *gaps)
+    )
     job = run.train(**given)
 
     history, befores = run.history(), [0, *itertools.accumulate(counts)]
@@ -282,7 +284,7 @@ def test_a_mixture_reads_each_source_in_turn_and_by_its_weight():
 def test_an_edition_changes_a_pipelines_mixture_and_no_sample_is_repeated_or_skipped(run, monkeypatch):
     add_source(run.folder, "more")
     given, read, microbatch = {"stages": 2, "microbatches": 2, "rows": 2}, {}, Job.microbatch
-    monkeypatch.setattr(Job, "microbatch", lambda job, n: read.update({n: (got := microbatch(job, n))}) or got)
+    monkeypatch.setattr(Job, "microbatch", lambda job, n, *g: read.update({n: (got := microbatch(job, n, *g))}) or got)
     run.train(until=2, steps=999, **given)
     given |= {"data": ["tokens", "more"]}
     job = run.train(steps=12, mixture=[[0, 1, 0], [8 * STEP_TOKENS, 1, 3]], **given)
@@ -351,7 +353,9 @@ def test_in_stretches_each_epoch_has_every_sample_once(tmp_path):
     job_of(tmp_path, small("llama"))
     job = job_of(tmp_path, stretch=7)
     size = len(job.data.training)
-    first, second = ([job._sample_at(place) for place in range(epoch * size, (epoch + 1) * size)] for epoch in (0, 1))
+    first, second = (
+        [job._sample_at(0, place) for place in range(epoch * size, (epoch + 1) * size)] for epoch in (0, 1)
+    )
     assert size % 7 and first != second and sorted(first) == sorted(second) == list(range(size))
     assert first[7:14] == list(range(first[7], first[7] + 7))
 

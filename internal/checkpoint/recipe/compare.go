@@ -27,6 +27,9 @@ func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	if theirs.Overlap != first.Overlap {
 		differences = append(differences, fmt.Sprintf("overlap is %v, not %v", theirs.Overlap, first.Overlap))
 	}
+	if first.ByPlace && !theirs.ByPlace {
+		differences = append(differences, "it does not choose its samples by the run's place, which takes release 0.4.0 of the Python package, and by_place=True")
+	}
 	if len(differences) == 0 && !isAlike {
 		differences = append(compareLayouts(theirs, first), compareSources(theirs, first, file)...)
 	}
@@ -40,6 +43,11 @@ func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	return fmt.Errorf("%s has another recipe than %s, who came first in stage %d: %s. "+
 		"Train with the run's model and settings. The organiser can change settings that are not fixed, but other tensors or another optimizer take a new run",
 		theirs.Author, author, first.Stage, list(differences))
+}
+
+// GoesByPlace reports whether a recipe, which may be nil, has stages, and the trainers of all must go by the run's place.
+func GoesByPlace(recipe *pb.Recipe) bool {
+	return len(recipe.GetStages()) > 0 && !slices.ContainsFunc(recipe.Stages, func(s *pb.Recipe_Stage) bool { return !s.ByPlace })
 }
 
 func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {

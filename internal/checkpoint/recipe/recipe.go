@@ -84,6 +84,7 @@ func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 	run.Values = slices.Max(lengths)
 	if run.Pipeline.GetMicrobatches() > 0 {
 		run.StageValues, run.Pipeline.Ring, run.Pipeline.Overlap = lengths, Of(recipe, 0).Ring, Of(recipe, 0).Overlap
+		run.Pipeline.ByPlace = GoesByPlace(recipe)
 	}
 	return run
 }

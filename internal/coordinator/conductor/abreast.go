@@ -32,7 +32,8 @@ type commons struct {
 	chunkValues int
 	largeStage  int
 	unsentBytes float64
-	extras      []quantize.Span // by stage
+	extras      []quantize.Span       // by stage
+	recalled    map[uint64]*pb.Intake // by step
 
 	estimator *estimator.Estimator
 	registrar *registrar.Registrar

@@ -5,7 +5,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -22,7 +21,7 @@ func (s *stage) admission() admission.Stage {
 			IsRefused: seat.isOutFor(pb.Drop_REASON_BAD_INPUT) && seat.hasWaited(), IsGivenUp: isSilent && s.plans.StageOf(seat.id) < 0,
 		}
 	})
-	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.PipelineAt(s.settings, s.plan, s.step).GetMicrobatches()
+	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= s.pipelineAt(s.step).GetMicrobatches()
 	return admission.Stage{Seats: seats, Last: s.last, HasBatch: hasBatch}
 }
 

@@ -110,7 +110,7 @@ func (c *commons) newPassage(key step.Key) *passage {
 }
 
 func (c *commons) shapeOf(p *passage) step.Shape {
-	settings := controls.PipelineAt(c.settings, p.plan, p.key.Step)
+	settings := c.pipelineOf(p)
 	return step.Shape{Stages: len(c.stages), Microbatches: int(settings.Microbatches), Ring: settings.Ring}
 }
 
@@ -157,7 +157,7 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 	deadline := controls.Deadline(c.settings, p.plan)
 	grace := min(max(leastGrace, seconds(p.roster.TakesS(c.shapeOf(p).Microbatches)/4)), max(leastGrace, deadline/2))
 	p.roster = crew.Muster(now, p.crews, peers, crew.Terms{
-		Pipeline: controls.PipelineAt(c.settings, p.plan, p.key.Step), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (oldest.work != nil && oldest.work.IsComplete()),
+		Pipeline: c.pipelineOf(p), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (oldest.work != nil && oldest.work.IsComplete()),
 		Grace: grace, LongestGrace: max(grace, deadline/2), Mixes: slices.ContainsFunc(c.stages, func(s *stage) bool { return guard.Quarrels(guard.Of(s.last)) != nil }),
 	})
 	for stage, candidates := range p.roster.Stages {
@@ -264,7 +264,7 @@ func (s *stage) lostMicrobatches() uint32 {
 	for _, seat := range those(s.seats, (*seat).isMember) {
 		cells += seat.cellsCounted()
 	}
-	return uint32(max(0, int(controls.PipelineAt(s.settings, s.plan, s.step).GetMicrobatches())-cells/s.visits()))
+	return uint32(max(0, int(s.pipelineAt(s.step).GetMicrobatches())-cells/s.visits()))
 }
 
 // crews are the stage's own, in all passages.

@@ -95,7 +95,7 @@ func (c *Conductor) propose(now time.Time) {
 	c.queue.Tick(now, world{c})
 	c.writing = c.queue.Proposal()
 	if c.writing != nil {
-		c.shared.out.Entry = &Write{Entry: message.FromEntry(*c.writing), Receipts: c.conclude(now, c.writing.Records[0]), Needed: c.queue.Needed()}
+		c.shared.out.Entry = &Write{Entry: message.FromEntry(*c.writing), Receipts: c.withIntakes(c.conclude(now, c.writing.Records[0])), Needed: c.queue.Needed()}
 	}
 }
 
@@ -138,12 +138,13 @@ func (w world) Plan(number, _ uint64) (step.Key, step.Shape, bool) {
 	return p.key, w.shapeOf(p), isOfOneEdition && isOfOneLevel && !p.lacksTrainers() && !controls.Halts(p.plan) && !w.plans.MayChange(0, number) && !slices.ContainsFunc(w.stages, holdsUp)
 }
 
-// backsOff spaces out the steps that abort for want of a worker. One whose only worker refuses every pass would else skip the data
+// backsOff spaces out the steps that abort for want of a worker, and the tries of one step's samples. One whose only worker refuses every pass would else skip the data
 // as fast as the ledger can write, and no plan could hold for a step that is yet to open.
 func (s *stage) backsOff(now time.Time) bool {
 	const first, mostDoublings = 250 * time.Millisecond, 8
 	wait := min(first<<min(s.last.Aborts(), mostDoublings), s.deadline/2)
-	return s.last.GetCause() == string(step.NoWorker) && s.last.Aborts() > 1 && now.Sub(s.openedAt) < wait
+	mayRecur := s.last.GetCause() == string(step.NoWorker) || controls.RetriesSamples(s.settings, s.last)
+	return mayRecur && s.last.Aborts() > 1 && now.Sub(s.openedAt) < wait
 }
 
 func (w world) Roster(key step.Key) [][]step.Candidate {

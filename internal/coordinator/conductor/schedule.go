@@ -20,7 +20,7 @@ func (s *stage) announce(now time.Time) {
 	s.changed, s.announcedAt = false, now
 	cut := s.messages(s.slices)
 	s.schedule = &pb.Schedule{
-		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
+		Bounds: s.settings.Bounds, Intake: s.progress(), MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step, HasSiblings: s.settings.Stages > 1,
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(), AwaitsMore: s.holdsMeansBack(),
 		Edition: s.plan.Controls.GetEdition(), Changing: controls.IsChanging(s.plan.Controls),

@@ -40,13 +40,14 @@ func (s *stage) settle(now time.Time, receipt *pb.Receipt) {
 	receipt.Stateful = s.hasState()
 	receipt.StateNamed = s.last.GetStateNamed() || s.has(func(seat *seat) bool { return seat.isMember() && seat.handIn().GetTrains() })
 	s.noteGuard(receipt)
+	s.noteIntake(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
 	s.phase = decided
 }
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {
-	pipeline := controls.PipelineAt(s.settings, s.plan, s.step)
+	pipeline := s.pipelineAt(s.step)
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)), Exact: allreduce.SpanMessage(s.exact()),

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
-	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/ways"
 	"github.com/commonweal/swarmweave/internal/step"
@@ -88,7 +87,7 @@ func (c *Conductor) updateWays(now time.Time, ids []uint64) {
 func (c *Conductor) workOf(v *volunteer) *pb.WorkOrder {
 	order, oldest := c.queue.Order(step.Worker{Peer: v.id, Incarnation: v.last.GetLife()}), c.oldest()
 	work := &pb.WorkOrder{
-		Version: order.Version, Life: order.To.Incarnation, Pipeline: controls.PipelineAt(c.settings, oldest.plan, oldest.key.Step), Idled: v.restsUnder(oldest.plan),
+		Version: order.Version, Life: order.To.Incarnation, Pipeline: c.pipelineOf(oldest), Idled: v.restsUnder(oldest.plan),
 		Rate: float32(oldest.roster.Rate),
 	}
 	var neighbours []uint64
@@ -125,7 +124,7 @@ func (c *Conductor) assignmentOf(v *volunteer, p *passage, order step.Order) *pb
 		own = order.Steps[i]
 	}
 	a, s := message.FromAssignment(own), c.stages[stage]
-	a.Pipeline, a.Cleared, a.Sketched = controls.PipelineAt(c.settings, p.plan, p.key.Step), p.crews[stage].Stints[v.id].Cleared(), s.last.GetSketched()
+	a.Pipeline, a.Cleared, a.Sketched = c.pipelineOf(p), p.crews[stage].Stints[v.id].Cleared(), s.last.GetSketched()
 	a.MostForward, a.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
 	return a
 }

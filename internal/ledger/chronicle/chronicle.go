@@ -23,10 +23,14 @@ func Extend(c *pb.Chronicle, first []*pb.Receipt, others ...[]*pb.Receipt) {
 		if receipt.Step <= c.LastStep {
 			continue
 		}
+		c.PassedOver = receipt.Intake.GetSkipped() + receipt.Intake.GetLost()
 		if c.LastStep, c.Rollbacks = receipt.Step, receipt.Rollbacks; receipt.Aborted != "" {
 			continue
 		}
 		figures, course := figuresOf(append([]*pb.Receipt{receipt}, byStep[receipt.Step]...))
+		if receipt.Intake != nil {
+			figures.Microbatches, figures.Lost, figures.PassedOver = receipt.Microbatches, receipt.LostMicrobatches, c.PassedOver
+		}
 		c.Steps, c.WeightLeft = append(c.Steps, figures), course.WeightLeft
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Every deal writes the record again, so it must stay small.
-const mostDatasets = 32
+const mostDatasets = 256
 
 // ErrOtherDataset is wrapped by the refusal of a deal.
 var ErrOtherDataset = errors.New("this dataset is not the run's")

@@ -25,7 +25,10 @@ type row struct {
 var columns = [...]struct {
 	name     string
 	isWeight bool
-}{{"loss", false}, {"held_out_loss", false}, {"", true}, {"total_", true}, {"learning_rate", false}, {"gradient_norm", false}, {"workers", false}}
+}{{"loss", false}, {"held_out_loss", false}, {"", true}, {"total_", true}, {"learning_rate", false}, {"gradient_norm", false}, {"workers", false}, {"passed_over", false}}
+
+// It counts a pipeline's microbatches so far that the model has not been trained on.
+const passedOver = len(columns) - 1
 
 func nameOf(column int, unit string) string {
 	if columns[column].isWeight {
@@ -51,9 +54,12 @@ func rows(c *pb.Chronicle) iter.Seq[row] {
 					continue
 				}
 				total += f.Weight
-				r = row{f.Step, f.AtMs, [...]float64{known(f.Loss), unknown, f.Weight, total, known(f.LearningRate), cmp.Or(float64(f.Norm), unknown), float64(f.Workers)}}
+				r = row{f.Step, f.AtMs, [...]float64{known(f.Loss), unknown, f.Weight, total, known(f.LearningRate), cmp.Or(float64(f.Norm), unknown), float64(f.Workers), unknown}}
+				if f.Microbatches > 0 {
+					r.figures[passedOver] = float64(f.PassedOver)
+				}
 			} else {
-				r = row{heldOut[0].Step, 0, [...]float64{unknown, unknown, unknown, unknown, unknown, unknown, unknown}}
+				r = row{heldOut[0].Step, 0, [...]float64{unknown, unknown, unknown, unknown, unknown, unknown, unknown, unknown}}
 			}
 			if len(heldOut) > 0 && heldOut[0].Step == r.step {
 				r.figures[1], heldOut = float64(heldOut[0].Loss), heldOut[1:]
@@ -79,7 +85,7 @@ func CSV(to io.Writer, c *pb.Chronicle, unit string) error {
 		for column, figure := range r.figures {
 			switch line = append(line, ','); {
 			case math.IsNaN(figure):
-			case columns[column].isWeight:
+			case columns[column].isWeight, column == passedOver:
 				line = strconv.AppendFloat(line, figure, 'f', -1, 64)
 			default:
 				line = strconv.AppendFloat(line, figure, 'g', -1, 32)

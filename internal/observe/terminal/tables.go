@@ -49,6 +49,9 @@ func Run(to io.Writer, o observe.Overview) error {
 	if l := o.Learning; l.Samples > 0 {
 		fmt.Fprintf(to, "It has had %.0f %s.\n", l.Samples, l.Unit)
 	}
+	if count := o.Learning.PassedOver; count > 0 {
+		fmt.Fprintf(to, "It has passed over %d microbatches, which were left out, or whose steps aborted or were given up.\n", count)
+	}
 	if atMs := o.Learning.FinishAtMs; atMs > 0 {
 		fmt.Fprintf(to, "At its recent speed, it will finish on %s.\n", time.UnixMilli(atMs).Format("2 January 2006 at 15:04 MST"))
 	}

@@ -26,7 +26,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Edition: r.Edition.GetNumber(),
 		Microbatches: int(r.Microbatches), MicrobatchesBefore: r.MicrobatchesBefore, Inherited: r.InheritedStep == nil, FactorAnnounced: r.FactorAnnounced,
 		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil, LostMicrobatches: int(r.LostMicrobatches),
-		Deposited: r.Deposited, Cause: r.Cause,
+		Deposited: r.Deposited, Cause: r.Cause, Place: placeOf(r),
 	}
 	if r.Exact != nil {
 		receipt.Exact = &trainer.Span{From: r.Exact.From, To: r.Exact.To}

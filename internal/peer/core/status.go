@@ -38,7 +38,7 @@ func (c *Core) Status(now time.Time) *trainer.Status {
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed()-int(s.NotTraining), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Alignment, status.LearningRateFactor, status.NeedsLoss = s.Layout.Alignment(), known(s.LearningRateFactor), s.NeedsLoss
-	status.Protocol = int(s.Protocol)
+	status.Protocol, status.Trained = int(s.Protocol), view.Trained(s.Intake)
 	mine, _ := s.Seat(c.config.ID)
 	status.Bits, status.ResultBits = s.Codings[mine].MeanBits(), view.WholeBits(s.ResultBits)
 	if c.Member.IsPast(s.Step) {

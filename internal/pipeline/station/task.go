@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -83,7 +84,7 @@ func (d *Sitting) Task() *Task {
 	d.inbox[0], d.inbox = nil, d.inbox[1:]
 	a := g.assignment
 	return &Task{
-		Pipeline: d.station.Pipeline(), Pass: g.pass, Key: g.Key, Stage: int(a.Stage), Stages: int(a.Shape.Stages), Ring: a.Shape.Ring,
+		Pipeline: cmp.Or(a.Pipeline, d.station.Pipeline()), Pass: g.pass, Key: g.Key, Stage: int(a.Stage), Stages: int(a.Shape.Stages), Ring: a.Shape.Ring,
 		Microbatch: uint64(g.Microbatch), Repeat: !g.Counts, Input: g.Data, MostSize: g.mostSize(), Forget: g.forget,
 	}
 }

@@ -88,6 +88,7 @@ class Part:
         self.needs_hooks_or_draws = False  # whether an update comes out the same again only with those
         self.carried = Carried()  # by the hooks
         self.overlaps = False  # whether it is a stage of a pipeline with overlap
+        self.goes_by_place = False  # whether it is one whose samples follow from the run's place
         self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
         self.is_outer = False  # whether its gradients are the changes of local steps
         self.local_factor: float | None = None  # the organiser's, as those have had it

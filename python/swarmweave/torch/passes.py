@@ -17,7 +17,7 @@ import torch
 from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
-from ..messages import Json, Receipt
+from ..messages import Json, Place, Receipt
 from . import activations, arithmetic, generators, memory, norms, sizes, slopes
 from .activations import CONSTANT, LIKENESS, LOSS, Activation, Codec, Parcel, Tensors
 from .likeness import EXACT, FINE, GUESSED, Likeness
@@ -156,7 +156,7 @@ class Passes:
         self._trained = list(trained)
         self._weights = list(dict.fromkeys([*module.parameters(), *self._trained]))
         self._job, self._module, self.work, self._estimates = job, module, work, estimates
-        self.microbatches_before = 0  # as its tasks say
+        self.microbatches_before, self.place = 0, Place(0)  # as its tasks say
         self._ends = ends_of(module)
         self.device = next(module.parameters()).device
         # The sums of two steps, and an update's copies, may be yet to come.
@@ -173,11 +173,11 @@ class Passes:
     def expect(self, event: str, task: Json) -> None:
         """Is told of a task as it comes, in another thread."""
         if self._job.prefetch and event != "backward" and (self.work.stage == 0 or _has_loss(task)):
-            self._job.prefetch(task.get("microbatches_before", 0) + task["microbatch"])
+            self._job.prefetch(Place.of(task).first + task["microbatch"])
 
     def do(self, event: str, task: Json, given: Tensors | Exception) -> Parcel:
         """Takes what `receive` has made of the task's input."""
-        self.microbatches_before = task.get("microbatches_before", 0)
+        self.microbatches_before, self.place = task.get("microbatches_before", 0), Place.of(task)
         for lost in task.get("forget", []):
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1

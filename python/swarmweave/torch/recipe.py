@@ -103,6 +103,7 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     settings = _first_settings[key] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
     described |= {"overlap": True} if part.overlaps else {}
+    described |= {"by_place": True} if part.goes_by_place else {}
     return described | {"ring": ends_of(part.module) is not None, "implied": setups.implied(settings)}
 
 

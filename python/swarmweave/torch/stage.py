@@ -10,7 +10,7 @@ from typing import Any, Never
 import torch
 
 from ..errors import BadInput, Error, WrongRecipe
-from ..messages import Json, Receipt
+from ..messages import Json, Place, Receipt
 from ..peer import Peer
 from . import recipe, setups, slopes, ties, usage
 from .activations import CODECS, Activation, Codec
@@ -38,7 +38,8 @@ class Stage:
     - `build(stage)` makes that stage's part, whose weights count only if they are the first. Its module takes a tensor
       or a dict of them, and returns the next stage's.
     - `batch(step, microbatch)` gives inputs and labels, the same on every peer.
-    - `prefetch(microbatches_before + microbatch)` hears of a batch ahead, in another thread. It must not wait.
+    - `prefetch(place.first + microbatch)` hears of a batch ahead, in another thread. It must not wait.
+    - `by_place` promises that `batch` goes by `place(step)`, so that an aborted step's samples can come again.
     - `loss(output, labels)` gives a mean, or a mean and its weight if microbatches count unequally.
     - `held_out(step, microbatch)` says which microbatches are only evaluated, the same on every peer.
     - `max_grad_norm` clips the whole model's gradient.
@@ -75,6 +76,9 @@ class Stage:
         overlap: bool = False,
         most_graphs: int | None = None,
         prefetch: Callable[[int], object] | None = None,
+        # Off by default, as a script may go by the step's number. Set it in a new run, and 20 s of faults cost no
+        # more than a step's samples, where they cost 66 to 96 steps' (journal/1041-the-ledger-counts-the-data.md).
+        by_place: bool = False,
         check_gradients: bool = True,
         # Off by default, as nothing can check that promise. With overlap or on unlike GPUs it spares the later stages
         # their passes in a repair, which in simulation gains 2 to 16 points of goodput under churn. Set it unless the
@@ -94,6 +98,7 @@ class Stage:
         def build_part(stage: int) -> Part:
             part = build(stage)
             part.max_grad_norm, part.overlaps = max_grad_norm, overlap
+            part.goes_by_place = by_place and run.by_place
             if overlap:
                 check_copyable(part)
             usage.fit_to_run(part, run, stage)
@@ -156,6 +161,10 @@ class Stage:
     def microbatches_before(self, step: int) -> int:
         """For `batch` to call: how many all earlier steps have had, as the organiser may change their number."""
         return self._desk.sittings[step].passes.microbatches_before
+
+    def place(self, step: int) -> Place:
+        """For `batch` to call. It begins at `microbatches_before`, unless the run was begun with `by_place`."""
+        return self._desk.sittings[step].passes.place
 
     @setups.uncompiled
     def step(self) -> Work:

@@ -22,9 +22,10 @@ def check(flags: argparse.Namespace) -> None:
     job.check_data()
     with tempfile.TemporaryDirectory(prefix="swarmweave-weights-") as folder:
         trial.write_first(job, Path(folder), with_weights=False)
-    counts = job.mixture.counts(job.settings.steps * job.settings.microbatches * job.settings.rows)
+    counts = job.mixture.counts(job.settings.microbatches_in(job.settings.steps) * job.settings.rows)
     epochs = " and ".join(f"{n / len(source.training):.2f}" for n, source in zip(counts, job.sources, strict=True))
-    print(f"All is sound. {job.settings.steps:,} steps of {job.step_tokens:,} tokens make {epochs} epochs.")
+    size = f"{'up to ' * bool(job.settings.phases)}{job.step_tokens:,}"
+    print(f"All is sound. {job.settings.steps:,} steps of {size} tokens make {epochs} epochs.")
 
 
 def init(flags: argparse.Namespace) -> None:

@@ -3,7 +3,7 @@
 import copy
 import functools
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, cast
 
 import torch
@@ -131,6 +131,16 @@ class Job:
         """Those of the step that follows so many."""
         return self.settings.microbatches_after(updates) * self.step_tokens // self.settings.microbatches
 
+    def tokens_at(self, trained: float) -> int:
+        """Those of the step that follows so many tokens."""
+        settings = self.settings
+        count = next((int(count) for until, count in settings.growth if trained < until), settings.microbatches)
+        return count * self.step_tokens // settings.microbatches
+
+    def tokens_in(self, updates: int) -> int:
+        """Those that so many first steps are to have."""
+        return self.settings.microbatches_in(updates) * self.step_tokens // self.settings.microbatches
+
     def tokens_left(self, updates: int) -> int:
         """The page's finishing date follows from this."""
         settings = self.settings
@@ -197,12 +207,13 @@ class Job:
                 taken.append(torch.from_numpy(tokens))
         return torch.cat(taken)
 
-    def microbatch(self, number: int) -> torch.Tensor:
-        """The tokens of a pipeline's microbatch, counted from the run's first."""
-        return self.samples(map(self._sample_at, range(number * self.settings.rows, (number + 1) * self.settings.rows)))
+    def microbatch(self, number: int, gaps: Sequence[tuple[int, int]] = ()) -> torch.Tensor:
+        """The tokens of a pipeline's microbatch, counted from the run's first, with the gaps of its step's `Place`."""
+        rows = self.settings.rows
+        mixture = self.mixture.delayed(gaps, rows)
+        return self.samples(self._sample_at(*mixture.at(place)) for place in range(number * rows, (number + 1) * rows))
 
-    def _sample_at(self, place: int) -> int:
-        source, own = self.mixture.at(place)
+    def _sample_at(self, source: int, own: int) -> int:
         size = len(self.sources[source].training)
         epoch, index = divmod(own, size)
         stretches, (stretch, within) = size // self.settings.stretch, divmod(index, self.settings.stretch)

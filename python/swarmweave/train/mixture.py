@@ -26,6 +26,12 @@ class Mixture:
     def encode(self) -> str:
         return json.dumps(self.rows)
 
+    def delayed(self, gaps: Sequence[tuple[int, int]], rows: int) -> Self:
+        """Rows go by what has been trained on, so each begins later by what was skipped before it."""
+        first, *later = self.rows
+        moved = [[at + rows * sum(size for since, size in gaps if since * rows <= at), *rest] for at, *rest in later]
+        return type(self)([first, *moved])
+
     def weights_at(self, place: int) -> Sequence[float]:
         return self.rows[bisect.bisect_right([row[0] for row in self.rows], place) - 1][1:]
 

@@ -76,6 +76,7 @@ GROWTH = Rule(
     "rows such as [[1e9, 8], [5e9, 16]]: a count of tokens, and a step's microbatches until then, both rising",
     _is_growth,
 )
+MOST_DEALT_SOURCES = 128  # the ledger deals twice as many, so there is room for later editions' data
 LENGTHS = {"tokens": "steps", "warmup_tokens": "warmup_steps", "decay_tokens": "decay_steps"}
 
 
@@ -274,6 +275,8 @@ def _parse(given: dict[str, Any]) -> Settings:
         raise Error(f"data has {count} sources: give data_sha256 a digest for each, in the same order")
     if {len(row) - 1 for row in settings.mixture or [(0, 1)]} != {count}:
         raise Error(f"data has {count} sources: give each a weight in every row, as in mixture = {[[0] + [1] * count]}")
+    if settings.stages == 1 and count > MOST_DEALT_SOURCES:
+        raise Error(f"data has {count} sources, and a run of one stage takes {MOST_DEALT_SOURCES}: `merge` some")
     if settings.growth and settings.growth[-1][1] >= settings.microbatches:
         raise Error(f"growth ends in a step of {settings.microbatches} microbatches: give its rows fewer than that")
     if not settings.counts_tokens:

@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from transformers import AutoModelForCausalLM
 
-from swarmweave.messages import Json
+from swarmweave.messages import Json, Place
 from swarmweave.train.job import Job
 
 Weights = Mapping[str, torch.Tensor]
@@ -72,7 +72,7 @@ def _give_gradients(model: Any, job: Job, stages: list[list[str]], receipts: lis
 
     with model.model.layers[-1].register_forward_hook(detach):
         for number in range(receipts[0]["microbatches"]):
-            tokens = job.microbatch(receipts[0].get("microbatches_before", 0) + number)
+            tokens = job.microbatch((place := Place.of(receipts[0])).first + number, place.gaps)
             loss = job.loss(model(input_ids=tokens, use_cache=False).logits, tokens)[0]
             back, *of_end = torch.autograd.grad(loss, [cut[1], *weights], allow_unused=True)
             of_body = torch.autograd.grad(cut[0], weights, back, allow_unused=True)

@@ -123,7 +123,7 @@ def plan(tokens: int) -> tuple[list[range], list[float]]:
 
 def judge(run: Run, job: Job) -> None:
     rows, (steps, rates), model = history(run), plan(job.settings.tokens), job.new_model()
-    taken = [(r["microbatches_before"], r["microbatches"]) for r in run.receipts() if r["stage"] == 0]
+    taken = [(r["place"]["first"], r["microbatches"]) for r in run.receipts() if r["stage"] == 0 and "place" in r]
     assert taken == [(step.start, len(step)) for step in steps], taken
     hidden = [weight for name, weight in model.named_parameters() if "_proj" in name]
     norms = [weight for name, weight in model.named_parameters() if "norm" in name]

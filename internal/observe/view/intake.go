@@ -1,0 +1,34 @@
+package view
+
+import (
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// Trained is an intake as trainers see it. It may be nil.
+func Trained(t *pb.Intake) *trainer.Trained {
+	if t == nil {
+		return nil
+	}
+	return &trainer.Trained{Steps: t.Steps, Weight: t.Weight, Editions: t.Editions, EditionBefore: t.EditionBefore, LastEdition: t.LastEdition}
+}
+
+// Place is one as trainers see it. It may be nil.
+func Place(p *pb.Place) *trainer.Place {
+	if p == nil {
+		return nil
+	}
+	place := &trainer.Place{First: p.First}
+	for _, gap := range p.Gaps {
+		place.Gaps = append(place.Gaps, [2]uint64{gap.From, gap.Microbatches})
+	}
+	return place
+}
+
+// placeOf is nil unless the receipt is a pipeline's commit, and has an intake.
+func placeOf(r *pb.Receipt) *trainer.Place {
+	if r.Intake == nil || r.Aborted != "" || r.Microbatches == 0 {
+		return nil
+	}
+	return Place(&pb.Place{First: r.Intake.Microbatches + r.Intake.Skipped - uint64(r.Microbatches), Gaps: r.Intake.Gaps})
+}
