@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Exporter struct {
 	Evaluate, Publish Command
 	Log               *slog.Logger
 
+	// isReviewed says that the ledger has answered for the list since the archive started. Until then a loss may be a lost model's.
+	isReviewed   atomic.Bool
 	seenStep     uint64 // the archive's newest, when the list was last held against the ledger
 	doneStep     uint64 // likewise, when a model was last chosen
 	report       atomic.Pointer[pb.Exports]
@@ -145,7 +148,11 @@ func (e *Exporter) withList(use func(*list) error) error {
 	if err == nil {
 		err = use(all)
 	}
-	e.report.Store(all.report(cmp.Or(unread, e.exportTrouble, e.commandTrouble)))
+	report := all.report(cmp.Or(unread, e.exportTrouble, e.commandTrouble))
+	if !e.isReviewed.Load() {
+		report.Losses = nil
+	}
+	e.report.Store(report)
 	return err
 }
 
@@ -175,8 +182,8 @@ func (e *Exporter) Export(ctx context.Context, now time.Time, newestStep uint64)
 
 func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64) error {
 	last, err := e.last()
-	if last != nil && newestStep != e.seenStep {
-		if _, err = e.review(ctx, *last); err == nil {
+	if err == nil && (newestStep != e.seenStep || !e.isReviewed.Load()) {
+		if err = e.reviewList(ctx); err == nil {
 			last, err = e.last()
 		}
 	}
@@ -202,6 +209,28 @@ func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64
 		e.doneStep = newestStep
 	}
 	return nil
+}
+
+// reviewList goes back through the exports until one stands, as all before that one then do.
+func (e *Exporter) reviewList(ctx context.Context) error {
+	var entries []*entry
+	err := e.withList(func(all *list) error {
+		entries = all.entries
+		return nil
+	})
+	for _, one := range slices.Backward(entries) {
+		if one.GivenUp {
+			continue
+		}
+		verdict, err := e.review(ctx, *one)
+		if err != nil || verdict.Unanswered != nil {
+			return err
+		} else if !one.isLost(verdict) {
+			break
+		}
+	}
+	e.isReviewed.Store(err == nil)
+	return err
 }
 
 // review asks the ledger about an export, and notes all that the run has gone back behind.

@@ -173,7 +173,7 @@ func TestNothingIsPublishedThatTheRunHasLeftWhileTheArchiveWasOff(t *testing.T) 
 		goBack(a)
 		a.start(a.Store)
 		a.refusal, a.outage = nil, errors.New("nobody answers")
-		a.after(1, 32, "kept [32] plotted [32] published [] cannot publish step 32,")
+		a.after(1, 32, "kept [32] plotted [] published [] cannot publish step 32,")
 		a.outage = nil
 		if testkit.Check(t, a.Deliver(t.Context(), a.now)); a.published != nil {
 			t.Fatalf("it publishes %v", a.published)
@@ -307,5 +307,21 @@ func TestTwoArchivesTakeTurnsAtOneFolderOfExports(t *testing.T) {
 	})
 	if got := fmt.Sprint(first.published, second.published, second.Report().GetTrouble()); got != "[16] [32]" {
 		t.Errorf("they have published %s", got)
+	}
+}
+
+func TestNoLossIsReportedOfAModelThatWasLostWhileTheArchiveWasOff(t *testing.T) {
+	a := newArchive(t)
+	for i, want := range []string{"[16] plotted [16] published [16]", "[16 32] plotted [16 32] published [16 32]", "[32 48] plotted [16 32 48] published [16 32 48]"} {
+		a.checkpoint(uint64(16 + 16*i))
+		a.after(60, uint64(16+16*i), "kept "+want)
+	}
+	a.start(a.Store)
+	a.Ledger = func(_ context.Context, model []*pb.Snapshot) (exporter.Verdict, error) { // the run has decided those steps again
+		return exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{map[bool]error{true: history.ErrLost}[model[0].Step > 16]}}, nil
+	}
+	_ = a.Export(t.Context(), a.now, 48) // it has no model that stands
+	if losses := a.Report().Losses; len(losses) != 1 || losses[0].Step != 16 {
+		t.Errorf("it reports %v", losses)
 	}
 }
