@@ -33,7 +33,7 @@ func TestALedgerThatIsKnownToBeOldIsNotPassedOffAsCurrent(t *testing.T) {
 	config := ledger.Config{Dir: dir, Address: testkit.CoordinatorAddress(t), Log: slog.New(slog.DiscardHandler)}
 	testkit.Check(t, ledger.Init(dir, config.Address, &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
 	l := testkit.Must(ledger.Open(t.Context(), config))
-	testkit.Check(t, l.Discredit(t.Context(), &pb.Testimony{Epoch: 1, Mark: &pb.Mark{Step: 11}}))
+	testkit.Check(t, l.Discredit(t.Context(), &pb.Testimony{Epoch: 1, Mark: &pb.Mark{Step: 11}}, 0))
 	l.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -32,8 +33,17 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if len(back.MissingCode) > 0 {
 		fmt.Fprintf(os.Stderr, "Only archives keep published code, and none has that of editions %v: publish it again.\n", back.MissingCode)
 	}
+	if len(back.Absent) > 0 {
+		fmt.Fprintf(os.Stderr, "%d have not called: %s.\n", len(back.Absent), strings.Join(back.Absent, ", "))
+	}
+	if back.Overtaken {
+		fmt.Fprintln(os.Stderr, "A witness had changes such as `set` makes that the last recovery went on without. Others have been made since, and those hold: check `swarmweave status`.")
+	}
 	if back.Unfinished != "" {
 		return errors.New("the run still stands. " + back.Unfinished)
+	}
+	if back.EndsInvites {
+		fmt.Fprintln(os.Stderr, "Invites with a lower --uses than the default enrol nobody more, as they may have been spent: print new ones.")
 	}
 	fmt.Fprintln(os.Stderr, "The run goes on. Never start a coordinator on a folder from before this.")
 	return nil

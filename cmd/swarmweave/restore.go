@@ -65,7 +65,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			"Starting it gives up the old ledger. To try the backup out instead, restore it again with --trial.\n", c.Dir)
 	}
 	if err == nil && c.Recover {
-		fmt.Fprintf(os.Stderr, "Once it says that the ledger is out of date:\n  swarmweave recover --dir %s\n", c.Dir)
+		fmt.Fprintf(os.Stderr, "It decides nothing until the archives and volunteers are back, and you run:\n  swarmweave recover --dir %s\n", c.Dir)
 	}
 	return err
 }

@@ -51,7 +51,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	routes.Handle("GET /contributions", c.unlessOld(asJSON(c.contributions)))
 	routes.Handle("GET "+HistoryPath, c.unlessOld(asJSON(c.wholeHistory)))
 	routes.Handle("GET "+CheckpointsPath, c.unlessOld(asJSON(c.checkpoints)))
-	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
+	routes.HandleFunc("POST "+ControlsPath, c.onceTrusted(c.serveControls))
 	routes.HandleFunc("POST "+RecoverPath, c.serveRecovery)
 	routes.HandleFunc("POST "+ResizePath, c.serveResize)
 	c.mountCode(routes)
@@ -67,6 +67,17 @@ func (c *Coordinator) unlessOld(serve http.HandlerFunc) http.HandlerFunc {
 		err := c.awaitRollCall(r.Context(), false)
 		if why := c.outOfDate(); why != "" || err != nil {
 			http.Error(w, cmp.Or(why, "ask again"), http.StatusServiceUnavailable)
+			return
+		}
+		serve(w, r)
+	}
+}
+
+// onceTrusted is for a command that changes the ledger.
+func (c *Coordinator) onceTrusted(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := c.awaitTrust(r.Context()); err != nil {
+			http.Error(w, "nothing was changed. "+err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		serve(w, r)

@@ -47,6 +47,7 @@ func (b bundles) Which(ctx context.Context, _ *pb.WhichRequest) (*pb.WhichReply,
 	if _, err := b.of.caller(ctx, identity.Peer); err != nil {
 		return nil, err
 	}
+	isInDoubt := b.of.isInDoubt() // an earlier release's caller is told the code all the same, or it would never start its peer
 	latest, err := b.of.ledger.ChangeControls(ctx, func(kept *pb.Controls) *pb.Controls { return kept })
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -57,7 +58,7 @@ func (b bundles) Which(ctx context.Context, _ *pb.WhichRequest) (*pb.WhichReply,
 	}
 	return &pb.WhichReply{
 		Current: hex.EncodeToString(latest.GetEdition().GetCode()), Coming: hex.EncodeToString(latest.GetComing().GetCode()),
-		Stopped: latest.GetState() == pb.Controls_STATE_STOPPED, Handovers: handovers,
+		Stopped: latest.GetState() == pb.Controls_STATE_STOPPED, Handovers: handovers, IsInDoubt: isInDoubt,
 	}, nil
 }
 
@@ -70,7 +71,9 @@ func (b bundles) Read(ctx context.Context, request *pb.PieceRequest) (*pb.Bundle
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if piece == nil {
+	if piece == nil && b.of.isInDoubt() {
+		return nil, errOldLedger
+	} else if piece == nil {
 		return nil, status.Error(codes.NotFound, "the ledger does not have that code: ask the organiser to publish it again")
 	}
 	who, _ := control.CallerOf(ctx)

@@ -18,13 +18,13 @@ import (
 const HandoversPath = "/handovers"
 
 func (c *Coordinator) mountCode(routes *http.ServeMux) {
-	routes.HandleFunc("POST "+BundlesPath, c.unlessOld(c.storeBundle))
+	routes.HandleFunc("POST "+BundlesPath, c.onceTrusted(c.storeBundle))
 	routes.HandleFunc("GET "+BundlesPath, c.unlessOld(asJSON(c.codeDigests)))
 	routes.HandleFunc("GET "+BundlesPath+"/{digest}", func(w http.ResponseWriter, r *http.Request) {
 		asJSON(func(ctx context.Context) ([]byte, error) { return c.wholeBundle(ctx, r.PathValue("digest")) })(w, r)
 	})
 	routes.HandleFunc("GET "+HandoversPath, asJSON(c.ledger.Handovers))
-	routes.HandleFunc("POST "+HandoversPath, c.unlessOld(c.storeHandovers))
+	routes.HandleFunc("POST "+HandoversPath, c.onceTrusted(c.storeHandovers))
 }
 
 func (c *Coordinator) storeHandovers(w http.ResponseWriter, r *http.Request) {
@@ -33,7 +33,10 @@ func (c *Coordinator) storeHandovers(w http.ResponseWriter, r *http.Request) {
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, records.MaxBytes)).Decode(&handovers); err != nil {
 			return nil, err
 		}
-		return nil, c.ledger.ExtendHandovers(ctx, handovers)
+		if err := c.ledger.ExtendHandovers(ctx, handovers); err != nil {
+			return nil, err
+		}
+		return nil, c.awaitWitness(ctx)
 	})(w, r)
 }
 

@@ -28,19 +28,17 @@ func (c *Coordinator) serveControls(w http.ResponseWriter, r *http.Request) {
 		if err := change.Check(); err != nil {
 			return 0, err
 		}
-		return c.changeControls(ctx, change)
+		fromStep, err = c.changeControls(ctx, change)
+		if isBackups := len(change.BackingUp)+len(change.BackedUp)+len(change.Releases) > 0; err == nil && !isBackups {
+			err = c.awaitWitness(ctx)
+		}
+		return fromStep, err
 	})(w, r)
 }
 
 func (c *Coordinator) changeControls(ctx context.Context, change controls.Change) (fromStep uint64, err error) {
-	if err := c.awaitRollCall(ctx, false); err != nil {
-		return 0, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
-	if c.ledgerIsOld() {
-		return 0, errOldLedger
-	}
 	before, err := c.ledger.PlanFor(ctx, math.MaxUint64)
 	if err != nil {
 		return 0, err

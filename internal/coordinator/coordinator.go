@@ -69,13 +69,16 @@ type Coordinator struct {
 func Run(ctx context.Context, config ledger.Config) error { return run(ctx, config, time.Now) }
 
 func run(ctx context.Context, config ledger.Config, clock func() time.Time) error {
-	config = withoutUsedWord(config)
+	config, err := config.WithoutUsedWord()
+	if err != nil {
+		return err
+	}
 	var warnedAt time.Time
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
 		if err == nil {
 			err = serveEachEra(ctx, l, config, clock)
-			config = withoutWord(config)
+			config = config.WithoutWord()
 			config.Continues = errors.Is(err, ledger.ErrRegroups)
 			if config.Continues || errors.Is(err, ledger.ErrDamaged) || isClosed(l.Done()) {
 				err = nil // opening it again mends that
@@ -108,7 +111,7 @@ func serveEachEra(ctx context.Context, l *ledger.Ledger, config ledger.Config, c
 			return err
 		}
 		config.Log.Info("calling the roll", "why", ledger.ErrEraOver)
-		config = withoutWord(config)
+		config = config.WithoutWord()
 	}
 }
 
@@ -129,6 +132,8 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c.unpacking, c.scribe.Authority = make(chan struct{}, 1), c.authority
 	c.admitting = make(chan struct{}, mostAdmitting)
 	c.refusals.Interval, c.probes.told.Interval = time.Minute, time.Minute
+	l.NoteProved(false)
+	defer c.returns.forget()
 	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
 	if err := c.checkOwnLevel(ctx); err != nil {
 		return err
@@ -140,7 +145,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 		return err
 	}
 	if config.Force {
-		if err := l.Pardon(ctx, time.Now()); err != nil {
+		if err := c.insist(ctx, func() error { return l.Pardon(ctx, time.Now()) }); err != nil {
 			return err
 		}
 	}
@@ -189,6 +194,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {
 		c.callTheRoll(ctx)
+		l.NoteProved(isClosed(c.rollCall.over))
 		c.noteRollCall(ctx)
 		c.running.Go(func() { stop(c.tendCouncil(ctx)) })
 		c.running.Go(func() { c.tendLevel(ctx) })

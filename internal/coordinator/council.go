@@ -22,7 +22,7 @@ type Resize struct {
 }
 
 func (c *Coordinator) serveResize(w http.ResponseWriter, r *http.Request) {
-	c.unlessOld(asJSON(func(ctx context.Context) ([]string, error) {
+	c.onceTrusted(asJSON(func(ctx context.Context) ([]string, error) {
 		var resize Resize
 		if err := json.NewDecoder(r.Body).Decode(&resize); err != nil {
 			return nil, err
@@ -40,7 +40,7 @@ func (c *Coordinator) serveResize(w http.ResponseWriter, r *http.Request) {
 
 // tendCouncil returns ledger.ErrRegroups, or nil when ctx ends. It begins after the roll call, which a regrouping then needs no more.
 func (c *Coordinator) tendCouncil(ctx context.Context) error {
-	for ; ctx.Err() == nil; time.Sleep(surveyEvery) {
+	for warnedAt := time.Now(); ctx.Err() == nil; time.Sleep(surveyEvery) {
 		if c.ledgerIsOld() {
 			continue
 		}
@@ -50,6 +50,11 @@ func (c *Coordinator) tendCouncil(ctx context.Context) error {
 		if errors.Is(err, ledger.ErrRegroups) {
 			c.log.Info("opening the ledger again", "why", err)
 			return err
+		} else if err == nil {
+			warnedAt = time.Now()
+		} else if time.Since(warnedAt) > time.Minute {
+			warnedAt = time.Now()
+			c.log.Warn("cannot bring the coordinators into line with the last `resize`", "error", err)
 		}
 	}
 	return nil

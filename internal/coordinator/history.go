@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
-	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -60,7 +59,7 @@ func (c *Coordinator) isLostPlan(seen *pb.Testimony) bool {
 // showsNews reports whether a peer shows something that its stream has not shown before, and that this term does not know.
 func (c *Coordinator) showsNews(t *term, s *session, report *pb.Report) bool {
 	return slices.ContainsFunc(report.Testimonies, func(now *pb.Testimony) bool {
-		if now.Dealt > 0 && now.Dealt <= c.credence.dealt.Load() {
+		if now.Dealt > 0 && now.Dealt <= c.credence.dealt.Load() || now.Stamp != nil && c.credence.hasStamp(now) {
 			return false
 		}
 		return !isAmong(s.shown, now) && now.Term != t.name && (now.Mark == nil || !c.traced.has(now.Mark))
@@ -105,16 +104,7 @@ func (c *Coordinator) traceMark(ctx context.Context, mark *pb.Mark) error {
 	if c.traced.has(mark) {
 		return nil
 	}
-	err := history.Trace(mark, func(stage uint32, step uint64) (*pb.Receipt, error) {
-		receipt, err := c.ledger.ReceiptAtHand(ctx, stage, step)
-		switch {
-		case errors.Is(err, records.ErrUndecided):
-			return nil, history.ErrLost
-		case errors.Is(err, records.ErrPruned):
-			return nil, history.ErrTooOld
-		}
-		return receipt, err
-	})
+	err := c.ledger.Trace(ctx, mark)
 	if err == nil {
 		c.traced.note(mark)
 	}

@@ -24,12 +24,17 @@ type inventory struct {
 	readAt time.Time // when that began
 	copied *records.Copy
 	sealed *pb.SealedInventory
+	// witnessedAt is the readAt of the last that a witness is known to have stored.
+	witnessedAt time.Time
 }
 
 // Copy gives a witness the newest inventory, and the pieces that it lacks.
 func (c *Coordinator) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyReply, error) {
 	if _, err := c.client(ctx, identity.Peer); err != nil {
 		return nil, err
+	}
+	if err := c.answerTo(ctx, c.believe(request.Testimonies)); err != nil {
+		return nil, errOldLedger
 	}
 	copied, sealed, err := c.takeInventory(ctx)
 	if err != nil {
@@ -38,6 +43,8 @@ func (c *Coordinator) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.Co
 	reply := &pb.CopyReply{}
 	if !bytes.Equal(request.Seal, sealed.Seal) {
 		reply.Inventory = sealed
+	} else if len(request.Wanted) == 0 {
+		c.inventory.noteWitnessed(sealed)
 	}
 	sentBytes := 0
 	for _, digest := range request.Wanted {
@@ -48,6 +55,20 @@ func (c *Coordinator) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.Co
 		}
 	}
 	return reply, nil
+}
+
+func (v *inventory) noteWitnessed(sealed *pb.SealedInventory) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if bytes.Equal(v.sealed.Seal, sealed.Seal) {
+		v.witnessedAt = v.readAt
+	}
+}
+
+func (v *inventory) isWitnessedSince(then time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.witnessedAt.After(then)
 }
 
 func (c *Coordinator) takeInventory(ctx context.Context) (*records.Copy, *pb.SealedInventory, error) {
@@ -67,7 +88,9 @@ func (c *Coordinator) takeInventory(ctx context.Context) (*records.Copy, *pb.Sea
 	if err != nil {
 		return nil, nil, err
 	}
-	v.readAt, v.copied, v.sealed = began, copied, &pb.SealedInventory{Inventory: encoded, Seal: c.sealOfInventory(encoded)}
+	c.credence.stamp.Store(c.testify(copied.Testimony))
+	v.readAt, v.copied = began, copied
+	v.sealed = &pb.SealedInventory{Inventory: encoded, Seal: c.sealOfInventory(encoded), Testimony: copied.Testimony}
 	return v.copied, v.sealed, nil
 }
 

@@ -45,7 +45,7 @@ func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
 	}
 	m := &c.memo
 	m.path, m.log = MemoPath(dir, c.authority, c.ledger.Address()), c.log
-	sealed := c.recall(dir)
+	sealed := slices.DeleteFunc(c.recall(dir), func(t *pb.Testimony) bool { return c.wasUnclaimed(ctx, t) })
 	for _, t := range sealed {
 		m.take(t)
 	}
@@ -54,6 +54,16 @@ func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
 		return err
 	}
 	return nil
+}
+
+// wasUnclaimed reports whether a recovery may have gone on without a last step or change that no witness had been given.
+func (c *Coordinator) wasUnclaimed(ctx context.Context, t *pb.Testimony) bool {
+	recoveredAt := c.credence.record.Load().GetRecoveredAt()
+	if t.Mark == nil || t.Epoch >= recoveredAt {
+		return t.Stamp != nil && t.Stamp.Lineage < recoveredAt
+	}
+	_, err := c.ledger.ReceiptAtHand(ctx, t.Mark.Stage, t.Mark.Step-1)
+	return err == nil || t.Mark.Step == 1
 }
 
 // beginMemo makes it whole. It is for when the ledger lacks nothing that this coordinator has told a peer.
@@ -65,7 +75,7 @@ func (c *Coordinator) recall(dir string) []*pb.Testimony {
 		return nil
 	}
 	found := readMemo(MemoPath(dir, c.authority, c.ledger.Address()))
-	return slices.DeleteFunc(append(found.Steps, found.Plan, found.Deal), func(t *pb.Testimony) bool { return t == nil || !c.isSealed(t) })
+	return slices.DeleteFunc(append(found.Steps, found.Plan, found.Deal, found.Stamp), func(t *pb.Testimony) bool { return t == nil || !c.isSealed(t) })
 }
 
 // readMemo does not trust the file, as anybody on the machine may have made it.
@@ -85,7 +95,7 @@ func readMemo(path string) *pb.Dossier {
 func (m *memo) show() []*pb.Testimony {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return append(slices.Clone(m.kept.Steps), m.kept.Plan, m.kept.Deal)
+	return append(slices.Clone(m.kept.Steps), m.kept.Plan, m.kept.Deal, m.kept.Stamp)
 }
 
 // note must come before a peer is given the testimony.
@@ -136,13 +146,15 @@ func (m *memo) take(t *pb.Testimony) bool {
 			return true
 		}
 		place = &m.kept.Steps[i]
+	} else if t.Stamp != nil {
+		place = &m.kept.Stamp
 	} else if t.Dealt > 0 {
 		place = &m.kept.Deal
 	} else if t.Term != 0 && t.Plan == 0 && t.Revoked == 0 {
 		return false // it names only a term
 	}
 	rank := func(t *pb.Testimony) []uint64 {
-		return []uint64{t.GetEpoch(), t.GetMark().GetStep(), t.GetDealt(), t.GetPlan(), t.GetRevoked()}
+		return []uint64{t.GetEpoch(), t.GetMark().GetStep(), t.GetDealt(), t.GetPlan(), t.GetRevoked(), t.GetStamp().GetLineage(), uint64(t.GetStamp().GetRevision())}
 	}
 	isNewer := *place == nil || slices.Compare(rank(t), rank(*place)) > 0
 	if isNewer {

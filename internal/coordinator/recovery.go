@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -34,6 +36,12 @@ type Recovered struct {
 	LastSteps []uint64 `json:"last_steps"`
 	// MissingCode has the editions whose code nobody has given back.
 	MissingCode []uint64 `json:"missing_code,omitempty"`
+	// Absent has the IDs of the archives, and of the last plan's peers, that have not called.
+	Absent []string `json:"absent,omitempty"`
+	// Overtaken says that a late witness had changes of the controls, which later ones have made void.
+	Overtaken bool `json:"overtaken,omitempty"`
+	// EndsInvites says that those with few uses enrol nobody more.
+	EndsInvites bool `json:"ends_invites,omitempty"`
 	// Unfinished says why the run still stands.
 	Unfinished string `json:"unfinished,omitempty"`
 }
@@ -45,94 +53,117 @@ func (c *Coordinator) serveRecovery(w http.ResponseWriter, r *http.Request) {
 			return nil, err
 		}
 		recovered, err := c.recover(ctx, request)
-		if errors.Is(err, records.ErrForked) {
+		if errors.Is(err, wayback.ErrForked) {
 			err = fmt.Errorf("nothing was taken back, as %w. Restore a backup of theirs, or give their steps up with --force", err)
 		}
 		return recovered, err
 	})(w, r)
 }
 
+// recover tries again for as long as more comes meanwhile, so that its success covers all that has been heard.
 func (c *Coordinator) recover(ctx context.Context, request RecoverRequest) (*Recovered, error) {
 	if err := c.awaitRollCall(ctx, false); err != nil || !c.ledgerIsOld() {
 		return nil, errors.New("no peer has shown this ledger to lack anything: `swarmweave status` says what the run waits for")
 	}
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(surveyEvery) {
-		isQuiet, haveAll := c.returns.isQuiet(c.connected())
-		if waited := time.Since(began); haveAll && waited > leastRollCall || isQuiet && waited > longestRollCall {
-			break
+	recovered := &Recovered{EndsInvites: !c.credence.record.Load().GetDoubt().GetIsRestored()}
+	for began := time.Now(); ; {
+		c.awaitReturns(ctx, began)
+		evidence, heard, grewAt := c.returns.evidence()
+		evidence.Sealed = c.memo.show()
+		recovery, err := c.ledger.Recover(ctx, evidence, time.Now())
+		if err == nil {
+			err = errors.Join(c.readCredence(ctx), c.sumUp(ctx, request, recovery, heard, recovered))
 		}
-	}
-	evidence, heard := c.returns.evidence()
-	evidence.Testimonies = slices.Concat(evidence.Testimonies, c.memo.show(), []*pb.Testimony{c.credence.record.Load().GetLacks()})
-	evidence.Testimonies = slices.DeleteFunc(evidence.Testimonies, func(t *pb.Testimony) bool { return t == nil })
-	recovery, err := c.ledger.Recover(ctx, evidence, time.Now())
-	if err == nil {
-		err = c.readCredence(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	recovered := &Recovered{Witnesses: len(heard), Receipts: len(slices.Concat(recovery.Steps...))}
-	last, err := c.lastReceipts(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, receipt := range last {
-		recovered.LastSteps = append(recovered.LastSteps, receipt.GetStep())
-	}
-	if recovered.MissingCode, err = c.missingCode(ctx); err != nil {
-		return nil, err
-	}
-	if recovered.Unfinished, err = c.whatIsLacking(ctx, evidence.Testimonies, recovery.ControlsVersion); err == nil && recovered.Unfinished == "" && !request.WithoutAbsent {
-		recovered.Unfinished, err = c.whoIsAbsent(ctx, last, heard)
-	}
-	if err == nil && recovered.Unfinished == "" {
-		if err = errors.Join(recovery.Finish(ctx), c.readCredence(ctx)); err == nil {
-			c.adoptLedger()
+		if err != nil {
+			return nil, err
 		}
-	}
-	c.log.Warn("took back what the witnesses had kept", "receipts", recovered.Receipts, "last_steps", recovered.LastSteps, "unfinished", recovered.Unfinished, "error", err)
-	return recovered, err
-}
-
-// whatIsLacking is empty if the ledger has all that anybody is known to have been told.
-func (c *Coordinator) whatIsLacking(ctx context.Context, testimonies []*pb.Testimony, controlsVersion uint64) (string, error) {
-	const cure = "Start more peers or archives, and repeat this. If none has it, start the coordinator once with --force, which now gives up only that."
-	for _, t := range testimonies {
-		if t.Epoch < c.credence.record.Load().GetPardonedBelow() {
+		// After a restore the command may come before the peers have dialled.
+		isEarly := (recovered.Unfinished != "" || len(recovered.Absent) > 0) && time.Since(began) < dialsTake
+		for isEarly && time.Since(began) < dialsTake && !c.returns.hasGrownSince(grewAt) {
+			time.Sleep(surveyEvery)
+		}
+		if c.returns.hasGrownSince(grewAt) {
 			continue
 		}
-		if lacks, err := c.lacks(ctx, t); lacks || err != nil {
-			return fmt.Sprintf("No witness has given back %s. %s", describe(t), cure), err
+		if recovered.Unfinished == "" {
+			if err = errors.Join(recovery.Finish(ctx, time.Now()), c.readCredence(ctx)); err == nil {
+				c.noteProof(ctx)
+			}
 		}
+		c.log.Warn("took back what the witnesses had kept", "receipts", recovered.Receipts, "last_steps", recovered.LastSteps, "unfinished", recovered.Unfinished, "error", err)
+		return recovered, err
 	}
-	latest, err := c.ledger.ControlsAtHand(ctx)
-	if latest.GetVersion() < controlsVersion {
-		return fmt.Sprintf("No witness has given back the last %d changes of the controls, such as `set` or `pause` makes. %s", controlsVersion-latest.GetVersion(), cure), err
-	}
-	return "", err
 }
 
-// whoIsAbsent is empty if a roll call would end: whoever could have seen a later step has been heard.
-func (c *Coordinator) whoIsAbsent(ctx context.Context, last []*pb.Receipt, heard []identity.ID) (string, error) {
+// dialsTake is how long a running peer needs to find a coordinator, hear that it is old, and make its offer.
+const dialsTake = 4 * time.Second
+
+// awaitReturns returns once all who are connected have given what they have, or nothing new has come for long.
+func (c *Coordinator) awaitReturns(ctx context.Context, began time.Time) {
+	for ; ctx.Err() == nil; time.Sleep(surveyEvery) {
+		c.mu.Lock()
+		connected := slices.Collect(maps.Keys(c.sessionsOf))
+		c.mu.Unlock()
+		grewAt, haveAll := c.returns.progress(connected)
+		if waited := time.Since(began); haveAll && waited > leastRollCall || min(waited, time.Since(grewAt)) > longestRollCall {
+			return
+		}
+	}
+}
+
+// sumUp adds one try to what the organiser is told.
+func (c *Coordinator) sumUp(ctx context.Context, request RecoverRequest, recovery *records.Recovery, heard []identity.ID, into *Recovered) error {
+	last, err := c.lastReceipts(ctx)
+	if err != nil {
+		return err
+	}
+	into.Witnesses, into.Receipts, into.Overtaken, into.LastSteps = len(heard), into.Receipts+recovery.Receipts, into.Overtaken || recovery.Overtaken, nil
+	for _, receipt := range last {
+		into.LastSteps = append(into.LastSteps, receipt.GetStep())
+	}
+	if into.MissingCode, err = c.missingCode(ctx); err != nil {
+		return err
+	}
+	r, err := c.rollAfter(ctx, last, heard)
+	into.Absent, into.Unfinished = nil, ""
+	for _, id := range slices.Concat(c.credence.record.Load().GetArchives(), slices.Sorted(maps.Keys(r.absent))) {
+		if !slices.Contains(heard, id) && !c.isRevoked(id) {
+			into.Absent = append(into.Absent, identity.FormatID(id))
+		}
+	}
+	const cure = "Start them, and repeat this. If they are gone for good, add --without-absent."
+	switch {
+	case recovery.Lacking != nil:
+		into.Unfinished = fmt.Sprintf("No witness has given back %s. Start more peers or archives, and repeat this. "+
+			"If none has it, start the coordinator once with --force, which now gives up only that.", describe(recovery.Lacking))
+	case request.WithoutAbsent:
+	case r.lacksWitnesses():
+		into.Unfinished = fmt.Sprintf("Later steps may be known to %d of the last plan's %d peers, and %d archives, which have not called. %s",
+			len(r.absent), r.known, len(r.absentArchives), cure)
+	case recovery.Unclaimed != nil && len(into.Absent) > 0:
+		into.Unfinished = fmt.Sprintf("Only those who have not called can have %s. %s", describe(recovery.Unclaimed), cure)
+	case len(heard) == 0:
+		into.Unfinished = "No peer or archive has called, and any may know of later steps. " + cure
+	}
+	return err
+}
+
+// rollAfter is the roll of the recovered ledger: whoever could have seen a later step, and has not been heard.
+func (c *Coordinator) rollAfter(ctx context.Context, last []*pb.Receipt, heard []identity.ID) (roll, error) {
 	plan, err := c.ledger.PlanFor(ctx, math.MaxUint64)
 	if err != nil {
-		return "", err
+		return roll{}, err
 	}
 	revoked, err := c.ledger.Revoked(ctx)
 	if err != nil {
-		return "", err
+		return roll{}, err
 	}
 	r, err := c.rollOf(ctx, plan, last)
 	for _, id := range slices.Concat(heard, revoked) {
 		r.hear(id)
 	}
 	r.isUnproved = true
-	if !r.lacksWitnesses() {
-		return "", err
-	}
-	return fmt.Sprintf("Later steps may be known to %d of the last plan's %d peers, and %d archives, which have not called. "+
-		"Start them, and repeat this. If they are gone for good, add --without-absent.", len(r.absent), r.known, len(r.absentArchives)), err
+	return r, err
 }
 
 func (c *Coordinator) missingCode(ctx context.Context) (editions []uint64, _ error) {

@@ -15,11 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// returns are what witnesses have given back to a ledger that is old. They stay in memory until the organiser says that no
+// returns are what witnesses have given back to a ledger that is old. They are put by until the organiser says that no
 // newer folder is left. Only what a coordinator has sealed gets in, so the run's own past bounds them.
 type returns struct {
 	mu sync.Mutex
@@ -27,11 +28,12 @@ type returns struct {
 }
 
 type gathered struct {
-	// copies are the newest first, and share their pieces. Any witness may fail to send those, so older ones are kept too.
+	// copies share their pieces.
 	copies []*records.Copy
 	pieces map[[sha256.Size]byte][]byte
 	// A receipt has a place for each history, so that a fork shows.
-	receipts    map[place]*pb.Receipt
+	receipts    map[place]spooled
+	spool       *spool
 	testimonies map[string]*pb.Testimony // by seal
 	done        map[identity.ID]bool
 	grewAt      time.Time
@@ -45,6 +47,7 @@ type place struct {
 func (r *returns) forget() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.spool.close()
 	r.gathered = gathered{}
 }
 
@@ -71,25 +74,37 @@ func (c *Coordinator) GiveBack(ctx context.Context, offer *pb.Offer) (*pb.Wanted
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.done == nil {
-		r.gathered = gathered{nil, map[[sha256.Size]byte][]byte{}, map[place]*pb.Receipt{}, map[string]*pb.Testimony{}, map[identity.ID]bool{}, time.Now()}
+		r.gathered = gathered{nil, map[[sha256.Size]byte][]byte{}, map[place]spooled{}, &spool{dir: c.dir}, map[string]*pb.Testimony{}, map[identity.ID]bool{}, time.Now()}
 	}
 	wanted := &pb.Wanted{IsDone: r.done[who.ID], Marks: slices.DeleteFunc(lacking, func(i uint32) bool {
-		had := r.receipts[place{offer.Marks[i].Stage, offer.Marks[i].Step, offer.Marks[i].History}]
-		return had != nil && (had.Whole == nil || who.Name != identity.ArchiveName) // an archive has more than an excerpt
+		had, has := r.receipts[place{offer.Marks[i].Stage, offer.Marks[i].Step, offer.Marks[i].History}]
+		return has && (!had.isExcerpt || who.Name != identity.ArchiveName) // an archive has more than an excerpt
 	})}
 	for _, t := range c.believe(offer.Testimonies) {
-		r.testimonies[string(t.Seal)] = t
+		if r.testimonies[string(t.Seal)] == nil {
+			r.testimonies[string(t.Seal)], r.grewAt = t, time.Now()
+		}
 	}
 	if sealed := offer.Inventory; sealed != nil && hmac.Equal(sealed.Seal, c.sealOfInventory(sealed.Inventory)) {
 		wanted.Pieces = r.takeInventory(sealed)
 	}
 	r.takePieces(offer.Pieces)
 	for _, receipt := range receipts {
-		if at := (place{receipt.Stage, receipt.Step, receipt.History}); r.receipts[at] == nil || r.receipts[at].Whole != nil && receipt.Whole == nil {
-			r.receipts[at], r.grewAt = receipt, time.Now()
+		at := place{receipt.Stage, receipt.Step, receipt.History}
+		if had, has := r.receipts[at]; !has || had.isExcerpt && receipt.Whole == nil {
+			kept, err := r.spool.put(receipt)
+			if err != nil {
+				c.refusals.Do(func() {
+					c.log.Error("cannot put by what the witnesses give back: free some room in --dir", "error", err)
+				})
+				return nil, status.Error(codes.Unavailable, err.Error())
+			}
+			r.receipts[at], r.grewAt = kept, time.Now()
 		}
 	}
-	r.done[who.ID] = r.done[who.ID] || offer.IsLast
+	if offer.IsLast && !r.done[who.ID] {
+		r.done[who.ID], r.grewAt = true, time.Now()
+	}
 	return wanted, nil
 }
 
@@ -115,7 +130,6 @@ func (g *gathered) takeInventory(sealed *pb.SealedInventory) [][]byte {
 	_ = proto.Unmarshal(sealed.Inventory, given.Inventory) // a coordinator has encoded it
 	if !slices.ContainsFunc(g.copies, func(had *records.Copy) bool { return proto.Equal(had.Inventory, given.Inventory) }) {
 		g.copies, g.grewAt = append(g.copies, given), time.Now()
-		slices.SortStableFunc(g.copies, func(a, b *records.Copy) int { return b.Inventory.Stamp.Compare(a.Inventory.Stamp) })
 	}
 	lacking, _ := given.Lacks()
 	for _, digest := range lacking {
@@ -133,28 +147,29 @@ func (g *gathered) takePieces(pieces [][]byte) {
 	}
 }
 
-// evidence also returns the witnesses that have given all that they have.
-func (r *returns) evidence() (evidence records.Evidence, heard []identity.ID) {
+// evidence also returns the witnesses that have given all that they have, and when the last news came.
+func (r *returns) evidence() (evidence records.Evidence, heard []identity.ID, grewAt time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	pieces := maps.Clone(r.pieces)
 	for _, given := range r.copies {
-		if _, isMoreThanCode := given.Lacks(); !isMoreThanCode {
-			evidence.Copy = &records.Copy{Inventory: given.Inventory, Pieces: maps.Clone(r.pieces)}
-			break
-		}
+		evidence.Copies = append(evidence.Copies, &records.Copy{Inventory: given.Inventory, Pieces: pieces})
 	}
-	evidence.Receipts, evidence.Testimonies = slices.Collect(maps.Values(r.receipts)), slices.Collect(maps.Values(r.testimonies))
-	for id, isDone := range r.done {
-		if isDone {
-			heard = append(heard, id)
-		}
+	for at, kept := range r.receipts {
+		evidence.Receipts = append(evidence.Receipts, wayback.Given{Stage: at.stage, Step: at.step, History: at.history, Epoch: kept.epoch, Read: kept.read})
 	}
-	return evidence, heard
+	evidence.Testimonies = slices.Collect(maps.Values(r.testimonies))
+	return evidence, slices.Collect(maps.Keys(r.done)), r.grewAt
 }
 
-// isQuiet reports whether nothing new has come for a while, and whether all these peers have given what they have.
-func (r *returns) isQuiet(connected []*pb.Volunteer) (isQuiet, haveAll bool) {
+// progress says when the last news came, and whether all these peers, and any, have given what they have.
+func (r *returns) progress(connected []identity.ID) (grewAt time.Time, haveAll bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.grewAt) > longestRollCall, len(connected) > 0 && !slices.ContainsFunc(connected, func(v *pb.Volunteer) bool { return !r.done[v.Id] })
+	return r.grewAt, len(connected) > 0 && !slices.ContainsFunc(connected, func(id identity.ID) bool { return !r.done[id] })
+}
+
+func (r *returns) hasGrownSince(then time.Time) bool {
+	grewAt, _ := r.progress(nil)
+	return grewAt.After(then)
 }

@@ -24,7 +24,7 @@ func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest
 	for i, address := range token.Coordinators {
 		patience := ledgerTimeout
 		if i == len(token.Coordinators)-1 {
-			patience += longestRollCall
+			patience += longestRollCall + witnessPatience
 		}
 		revoked, err := revokeAt(ctx, address, patience, credentials, request)
 		if err == nil {

@@ -332,8 +332,12 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 // noteRollCall has the era's evidence outlast this coordinator. One that starts later may be elected before it sees a conductor.
 func (c *Coordinator) noteRollCall(ctx context.Context) {
 	if r := &c.rollCall; isClosed(r.over) && !r.relieved.Load() && !c.ledgerIsOld() && !c.isBorneOutByAll() {
-		_ = c.insist(ctx, func() error { return c.ledger.BearOut(ctx, r.era, c.ledger.Coordinators()...) }) // or else that one calls the roll again
+		c.noteProof(ctx)
 	}
+}
+
+func (c *Coordinator) noteProof(ctx context.Context) {
+	_ = c.insist(ctx, func() error { return c.ledger.BearOut(ctx, c.rollCall.era, c.ledger.Coordinators()...) }) // or else the roll is called again
 }
 
 // adoptLedger notes on the disk and in memory that the ledger lacks nothing.
@@ -372,20 +376,29 @@ func (r *roll) describeAwaited() string {
 		awaited = append(awaited, fmt.Sprintf("%s the peers of its last plan have called: %d of %d have not", whom, len(r.absent), r.known))
 	}
 	for _, id := range r.absentArchives {
-		awaited = append(awaited, fmt.Sprintf("the archive %s has called (if it is gone for good, `swarmweave revoke %[1]s` once the coordinators answer)", identity.FormatID(id)))
+		awaited = append(awaited, fmt.Sprintf("the archive %s has called (if it is gone for good, `swarmweave revoke %[1]s`)", identity.FormatID(id)))
 	}
 	return strings.Join(awaited, ", and until ")
 }
 
-// whyRefusing is whyWaiting, for a copy. One that is only stale answers the organiser, whose run may have ended long ago.
+// whyRefusing is whyWaiting, for a copy. One that is only stale shows its records to the organiser, whose run may have ended long ago.
 func (r *rollCall) whyRefusing() string {
-	r.mu.Lock()
-	isCopy := r.roll.isCopy
-	r.mu.Unlock()
-	if !isCopy {
+	if !r.isOfCopy() {
 		return ""
 	}
 	return r.whyWaiting()
+}
+
+func (r *rollCall) awaitsArchive(id string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.roll.absentArchives, func(absent identity.ID) bool { return identity.FormatID(absent) == id })
+}
+
+func (r *rollCall) isOfCopy() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.roll.isCopy
 }
 
 // answerRoll counts a peer as heard once the ledger has all that it shows. Failing that, its next report tries again.

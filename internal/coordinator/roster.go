@@ -38,6 +38,9 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	if err := c.awaitTrust(ctx); err != nil {
+		return nil, status.Error(codes.Unavailable, "the run enrols nobody while its coordinators cannot tell that their ledger is up to date")
+	}
 	if c.rollCall.awaitsBans(time.Now()) {
 		return nil, status.Error(codes.Unavailable, "the run has just been restored, and enrols nobody for a few seconds, while its peers tell it of any bans")
 	}
@@ -80,11 +83,27 @@ func (c *Coordinator) named(ctx context.Context, receipts []*pb.Receipt) []*pb.R
 	return receipts
 }
 
-// Revoke is for those who hold the run's key, and can therefore make a coordinator's certificate.
+// Revoke is for those who hold the run's key, and can therefore make a coordinator's certificate. A ledger in doubt takes it too.
 func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
-	if _, err := c.client(ctx, identity.Coordinator); err != nil {
+	if _, err := c.caller(ctx, identity.Coordinator); err != nil {
 		return nil, err
 	}
+	select {
+	case <-c.rollCall.overdue:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if why := c.rollCall.whyRefusing(); why != "" && !c.rollCall.awaitsArchive(request.Peer) { // the original may go on elsewhere
+		return nil, status.Error(codes.Unavailable, why)
+	}
+	revoked, err := c.revoke(ctx, request)
+	if err == nil && !c.isInDoubt() { // or else no copies are made, and every way back keeps it
+		err = c.awaitWitness(ctx)
+	}
+	return revoked, err
+}
+
+func (c *Coordinator) revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
 	if person, err := c.revokePerson(ctx, request); person != nil || err != nil {
 		return person, err
 	}

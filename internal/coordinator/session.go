@@ -34,16 +34,18 @@ type session struct {
 	end     context.CancelCauseFunc
 	address atomic.Value // the last that it has reported
 	// The term in which the peer's history was last checked, what it showed, and the outcome. Only the stream's reader uses them.
-	tracedIn     uint64
-	shown        []*pb.Testimony
-	historyLost  bool
-	answeredRoll bool
+	tracedIn       uint64
+	shown          []*pb.Testimony
+	historyLost    bool
+	answeredRoll   bool
+	isWithheldFrom bool // the controls, at its start
 
 	// Guarded by the coordinator's lock.
 	sentAt       time.Time
 	coordinators []string // as last told
 	revoked      int      // how many it has been told of
 	told         *pb.Controls
+	seenAs       string
 }
 
 // newSession names the peer on a new stream, which is its own or a relay's.
@@ -119,6 +121,7 @@ func (c *Coordinator) admit(ctx context.Context, end context.CancelCauseFunc) (*
 // register enters a session, and tells it the news.
 func (c *Coordinator) register(s *session, from net.Addr) {
 	host, _, _ := net.SplitHostPort(from.String())
+	s.isWithheldFrom = c.isInDoubt()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sessions[s] = true
@@ -126,8 +129,40 @@ func (c *Coordinator) register(s *session, from net.Addr) {
 	if slices.Contains(c.revoked, s.id) {
 		s.end(control.ErrRevoked) // just now, or behind a relay
 	}
-	s.coordinators, s.revoked, s.told = c.ledger.Coordinators(), len(c.revoked), c.told
-	s.send(&pb.Order{Coordinators: s.coordinators, Revoked: c.revoked, Controls: c.told, SeenAs: host})
+	s.coordinators, s.revoked, s.told, s.seenAs = c.ledger.Coordinators(), len(c.revoked), c.tellable(s.isWithheldFrom), host
+	s.send(&pb.Order{Coordinators: s.coordinators, Revoked: c.revoked, Controls: s.told, SeenAs: host})
+}
+
+// tellable is nil for a ledger in doubt, whose code may have been replaced. The coordinator's lock must be held.
+func (c *Coordinator) tellable(isInDoubt bool) *pb.Controls {
+	if isInDoubt {
+		return nil
+	}
+	return c.told
+}
+
+// tell sends a session the news, if it has any. The coordinator's lock must be held.
+func (c *Coordinator) tell(s *session, coordinators []string, told *pb.Controls) (hasNews bool) {
+	if slices.Equal(s.coordinators, coordinators) && s.revoked == len(c.revoked) && s.told == told {
+		return false
+	}
+	news := &pb.Order{Coordinators: coordinators, Revoked: c.revoked, Controls: told}
+	if s.told == nil && told != nil { // a peer takes controls that have gone back only with a greeting
+		news.SeenAs = s.seenAs
+	}
+	s.coordinators, s.revoked, s.told = coordinators, len(c.revoked), told
+	s.send(news)
+	return true
+}
+
+// tellWithheld sees that a peer has the controls before a conductor answers it.
+func (c *Coordinator) tellWithheld(s *session) {
+	if s.isWithheldFrom && !c.isInDoubt() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		s.isWithheldFrom = false
+		c.tell(s, s.coordinators, c.told)
+	}
 }
 
 func (c *Coordinator) unregister(s *session) {
@@ -156,6 +191,7 @@ func (c *Coordinator) listen(ctx context.Context, s *session, stream pb.Coordina
 		c.sanitize(s, report)
 		s.address.Store(report.Address)
 		c.answerRoll(ctx, s, report)
+		c.tellWithheld(s)
 		if !c.hear(s, report) && !s.relayed {
 			forwarding = c.forward(ctx, s, forwarding, report)
 		}
@@ -184,13 +220,10 @@ func (c *Coordinator) sendHeartbeats(ctx context.Context) {
 		case <-tick:
 		}
 		answered := c.watchdog.Begin(answering)
-		coordinators := c.ledger.Coordinators()
+		coordinators, isInDoubt := c.ledger.Coordinators(), c.isInDoubt()
 		c.mu.Lock()
 		for s := range c.sessions {
-			if !slices.Equal(s.coordinators, coordinators) || s.revoked < len(c.revoked) || s.told != c.told {
-				s.coordinators, s.revoked, s.told = coordinators, len(c.revoked), c.told
-				s.send(&pb.Order{Coordinators: coordinators, Revoked: c.revoked, Controls: c.told})
-			} else if time.Since(s.sentAt) >= control.HeartbeatEvery {
+			if !c.tell(s, coordinators, c.tellable(isInDoubt)) && time.Since(s.sentAt) >= control.HeartbeatEvery {
 				s.send(&pb.Order{LedgerIsOld: c.ledgerIsOld()})
 			}
 		}

@@ -21,8 +21,9 @@ func TestTheChronicleOutlastsPruningATakeoverAndARestore(t *testing.T) {
 	leader, others, term := lead(nodes)
 	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1, FirstStep: firstStep}))
 	train := func(from, to uint64) {
+		plan := testkit.Must(leader.NewestPlan(ctx)) // a restore makes a fresh one
 		for step := from; step < to; step++ {
-			first, last := receipt(0, step, 1), receipt(1, step, 1)
+			first, last := receipt(0, step, plan), receipt(1, step, plan)
 			first.AtMs, first.Norm, first.LearningRateFactor = int64(step), 7, 0.5
 			first.Members, first.Course = []*pb.Receipt_Member{{Id: 1, Weight: 6}, {Id: 2, Weight: 4}, {Id: 3}}, &pb.Course{LearningRate: new(float32(3))}
 			last.Members = []*pb.Receipt_Member{{Id: 4, Weight: 10, Loss: new(float32(step))}}

@@ -13,7 +13,10 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // To resize a run is to write one record, the council. Whoever leads then brings the members into line with it, a change
@@ -26,7 +29,7 @@ const mostCoordinators = 9
 var (
 	// ErrRegroups means that the ledger must be closed and opened again, before others can join it.
 	ErrRegroups  = errors.New("the run is to have more than one coordinator")
-	errDismissed = errors.New("the run has shed this coordinator: erase its folder, which holds the run's key. To take it back, run `swarmweave resize` first")
+	errDismissed = errors.New("the run has shed this coordinator: erase its folder, which holds the run's key. To take it back, first make room with `swarmweave resize`")
 )
 
 // Resize says how many coordinators the run is to have, and which of its present ones are to go.
@@ -35,7 +38,7 @@ func (l *Ledger) Resize(ctx context.Context, count uint32, without []string) (*p
 	var refusal error
 	council, err := l.ChangeCouncil(ctx, func(kept *pb.Council) *pb.Council {
 		next := &pb.Council{Formed: min(kept.Formed, count), Wanted: count, Dismissed: union(without)}
-		if count < kept.Wanted || len(without) > 0 { // Any other command takes those back that were shed.
+		if hasRoom := int(count) > len(staying(l.Coordinators(), kept)); !hasRoom || count < kept.Wanted || len(without) > 0 { // or else it takes those back that were shed
 			next.Dismissed = union(kept.Dismissed, without)
 		}
 		if refusal = checkResize(kept, next, slices.Sorted(maps.Keys(voters)), l.Coordinators(), l.IsSound); refusal != nil {
@@ -141,6 +144,17 @@ func (rep *replica) checkWelcome(ctx context.Context, server *etcdserver.EtcdSer
 		return fmt.Errorf("%w, and will admit them in a moment", ErrRegroups)
 	}
 	return nil
+}
+
+// checkRelease keeps out a coordinator that would find itself too old only once it has a vote, and take the majority with it.
+func (rep *replica) checkRelease(ctx context.Context, server *etcdserver.EtcdServer, userAgent string) error {
+	return rep.readOwn(ctx, server, func(get func(string) ([]byte, error)) error {
+		latest, err := records.ReadControls(get)
+		if tooOld := controls.CheckLevel(latest, wire.ParseVersions(userAgent).Newest); err == nil && tooOld != nil {
+			return refusal{tooOld.Error(), errDismissed} // at which any release gives up
+		}
+		return err
+	})
 }
 
 // dueForVotes returns the learners to promote when one has caught up. Two voters stand still if either stops, so

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -108,6 +109,10 @@ func TestShedCoordinatorsStayOutAndARestoreKeepsTheNumber(t *testing.T) {
 	})
 	tend(t, "three left", append(slices.Clone(staying), leader), func() bool { return len(staying[0].Coordinators()) == 3 })
 	eventually(t, "the former leader stopped", func() bool { return stopping(leader.server) })
+	eventually(t, "the same count again", func() bool {
+		_, err := staying[0].Resize(within(t, callTimeout), 3, nil)
+		return err == nil
+	})
 	_, err := Open(within(t, longWait), down.config)
 	wantError(t, err, errDismissed)
 
@@ -123,4 +128,17 @@ func TestShedCoordinatorsStayOutAndARestoreKeepsTheNumber(t *testing.T) {
 	token := testkit.Must(ReadToken(restored.config.Dir)).Encode()
 	open(restored, newNode(t, token), newNode(t, token))
 	wantSteps(t, 4, restored)
+}
+
+func TestACoordinatorThatIsTooOldForTheRunIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := newRun(t, 3), within(t, longWait)
+	leader, _, _ := lead(nodes)
+	testkit.Check(t, settle(t, func(ctx context.Context) error {
+		_, err := leader.ChangeControls(ctx, func(*pb.Controls) *pb.Controls { return &pb.Controls{Version: 2, LeastLevel: 1000} })
+		return err
+	}))
+	if _, err := Open(ctx, newNode(t, nodes[0].config.JoinToken).config); err == nil || !strings.Contains(err.Error(), "too old") || len(leader.Coordinators()) != 3 {
+		t.Errorf("the coordinators are %v, after %v", leader.Coordinators(), err)
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -42,9 +41,9 @@ func InitAs(authority *identity.Authority, handovers identity.Handovers, dir, ad
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
-func (f *folder) refound(database io.Reader, coordinators uint32, recovers bool, adapt adaptation) error {
+func (f *folder) refound(database io.Reader, how records.Refounding, adapt adaptation) error {
 	return f.found(database, func(d records.Database) (generation uint64, err error) {
-		generation, f.restoredFrom, err = records.Refound(d, coordinators, recovers, uint64(max(0, time.Now().UnixMilli())))
+		generation, f.restoredFrom, err = how.Refound(d)
 		if generation > lastGeneration {
 			err = errors.New("this machine's clock is far in the future: set it")
 		}
@@ -130,13 +129,24 @@ func (u unserved) Get(key string) ([]byte, error) {
 	return integrity.Unseal(found.KVs[0])
 }
 
-func (u unserved) LastKey(from, to string) ([]byte, error) {
+func (u unserved) Range(from, to string) (map[string][]byte, error) {
 	found, err := u.keys.Range(context.Background(), []byte(from), []byte(to), mvcc.RangeOptions{})
-	if err != nil || len(found.KVs) == 0 {
-		return nil, cmp.Or(err, records.ErrNoRecord)
+	values := map[string][]byte{}
+	for i := 0; err == nil && i < len(found.KVs); i++ {
+		values[string(found.KVs[i].Key)], err = integrity.Unseal(found.KVs[i])
 	}
-	return found.KVs[len(found.KVs)-1].Key, nil
+	return values, err
 }
+
+func (u unserved) Revision(from, to string) (revision int64, _ error) {
+	found, err := u.keys.Range(context.Background(), []byte(from), []byte(to), mvcc.RangeOptions{})
+	for i := 0; err == nil && i < len(found.KVs); i++ {
+		revision = max(revision, found.KVs[i].ModRevision)
+	}
+	return revision, err
+}
+
+func (u unserved) Delete(key string) { u.keys.DeleteRange([]byte(key), nil) }
 
 func (u unserved) Put(key, value string) {
 	u.keys.Put([]byte(key), integrity.Seal([]byte(key), []byte(value)), lease.NoLease)

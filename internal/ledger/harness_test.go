@@ -200,9 +200,16 @@ func storeReceipt(t testing.TB, term *records.Term, receipt *pb.Receipt) error {
 // commit commits steps [from, to) of stage 0, under plan 1.
 func commit(t testing.TB, term *records.Term, from, to uint64) {
 	t.Helper()
-	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1}))
+	var plan uint64 // a way back makes a fresh one
+	testkit.Check(t, settle(t, func(ctx context.Context) (err error) {
+		plan, err = term.Book.NewestPlan(ctx)
+		return err
+	}))
+	if plan <= 1 {
+		testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1}))
+	}
 	for step := from; step < to; step++ {
-		testkit.Check(t, storeReceipt(t, term, receipt(0, step, 1)))
+		testkit.Check(t, storeReceipt(t, term, receipt(0, step, max(1, plan))))
 	}
 }
 

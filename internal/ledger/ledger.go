@@ -63,6 +63,7 @@ type Ledger struct {
 	background sync.WaitGroup
 	resigning  atomic.Bool
 	stale      atomic.Bool
+	isUnproved atomic.Bool
 	era        atomic.Pointer[Era]
 
 	mu     sync.Mutex

@@ -28,10 +28,13 @@ var defaultRetention = retention{
 	slackBytes: 64 << 20,
 }
 
+// NoteProved says whether the roll call is over. Until then no record is dropped.
+func (l *Ledger) NoteProved(isProved bool) { l.isUnproved.Store(!isProved) }
+
 // maintain has the leader drop old records, and any member shrink its own file.
 func (l *Ledger) maintain(ctx context.Context, keep retention) error {
 	l.disarm(ctx)
-	if l.Leads() {
+	if l.Leads() && !l.isUnproved.Load() {
 		if err := l.prune(ctx, keep); err != nil {
 			return err
 		}

@@ -31,16 +31,13 @@ type Restoration struct {
 	Production bool
 	// KeepInvites is the organiser's word that nobody has enrolled since the backup.
 	KeepInvites bool
-	// Recover gives nothing up, so that witnesses can give back what came after the backup.
+	// Recover gives nothing up: the ledger is in doubt until witnesses have given back what came after the backup.
 	Recover bool
 }
 
 // Restore is the package's, with these choices.
 func (r Restoration) Restore(path, dir, address string, coordinators uint32) error {
 	return r.restore(path, dir, address, coordinators, func(_ *folder, d records.Database) error {
-		if !r.KeepInvites {
-			records.EndCountedInvites(d, time.Now())
-		}
 		if r.Production {
 			return records.SetTerms(d, pb.Terms_TERMS_PRODUCTION)
 		}
@@ -51,7 +48,7 @@ func (r Restoration) Restore(path, dir, address string, coordinators uint32) err
 // RestoreTrial is Restore under a new key. So it makes a trial of its own, which the backup's peers and coordinators
 // can neither reach nor be reached by.
 func RestoreTrial(path, dir, address string, coordinators uint32) error {
-	return Restoration{}.restore(path, dir, address, coordinators, func(f *folder, d records.Database) error {
+	return Restoration{KeepInvites: true}.restore(path, dir, address, coordinators, func(f *folder, d records.Database) error {
 		handovers, err := records.ReadHandovers(d)
 		signer := handovers.Claim(f.authority.Pin())
 		f.authority, f.former = identity.NewAuthority(), nil
@@ -120,7 +117,14 @@ func (r Restoration) restore(path, dir, address string, coordinators uint32, ada
 	}
 	defer database.Close()
 	f := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}
-	if err := f.refound(database, coordinators, r.Recover, adapt); err != nil {
+	how := records.Refounding{Coordinators: coordinators, Recovers: r.Recover, KeepsInvites: r.KeepInvites, Now: time.Now()}
+	err = f.refound(database, how, func(f *folder, d records.Database) (err error) {
+		if r.Recover {
+			err = SpendWord(dir, ForceWord)
+		}
+		return errors.Join(err, adapt(f, d))
+	})
+	if err != nil {
 		return err
 	}
 	marked := f.writeBirthmark()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,7 +63,7 @@ func (rep *replica) serveAdmit(w http.ResponseWriter, request *http.Request) err
 	learner.IsLearner = true
 	// The caller's member is stopped, so the majority that changeMembers finds is one without it.
 	server, err := rep.changeMembers(request.Context(), request.Header.Get(fromHeader), func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
-		if err := rep.checkWelcome(ctx, server, addressOf(learner)); err != nil {
+		if err := cmp.Or(rep.checkWelcome(ctx, server, addressOf(learner)), rep.checkRelease(ctx, server, request.UserAgent())); err != nil {
 			return err
 		}
 		if caller != nil && !caller.IsLearner && len(votersAmong(server.Cluster().Members())) <= 2 {

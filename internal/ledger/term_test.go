@@ -189,7 +189,7 @@ func TestContributionsOutlastTheirReceipts(t *testing.T) {
 		}
 	}
 	got := &pb.Account{Lines: testkit.Must(l.Contributions(within(t, longWait)))}
-	want := &pb.Account{Lines: []*pb.Account_Line{{Id: 1, Name: "ada", Steps: 20, Weight: 60, Aggregated: 5, Person: new("")}, {Id: 2, Aggregated: 15, Person: new("")}}}
+	want := &pb.Account{Lines: []*pb.Account_Line{{Id: 1, Name: "ada", Steps: 20, Weight: 60, Aggregated: 5}, {Id: 2, Aggregated: 15}}}
 	if !proto.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

@@ -2626,12 +2626,10 @@ type Credence struct {
 	Doubt *Doubt `protobuf:"bytes,1000,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// In order. Earlier releases listed none.
 	Pardons []*Pardon `protobuf:"bytes,1001,rep,name=pardons,proto3" json:"pardons,omitempty"`
-	// Since the last pardon: of each lineage, the newest copy that a recovery has had.
-	Taken []*Stamp `protobuf:"bytes,1002,rep,name=taken,proto3" json:"taken,omitempty"`
-	// The version of the controls with which the last recovery ended.
-	RecoveredControls uint64 `protobuf:"varint,1003,opt,name=recovered_controls,json=recoveredControls,proto3" json:"recovered_controls,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since the last pardon: of each lineage, the stamp and the controls of the newest copy that a recovery has had.
+	Taken         []*Testimony `protobuf:"bytes,1002,rep,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credence) Reset() {
@@ -2741,18 +2739,11 @@ func (x *Credence) GetPardons() []*Pardon {
 	return nil
 }
 
-func (x *Credence) GetTaken() []*Stamp {
+func (x *Credence) GetTaken() []*Testimony {
 	if x != nil {
 		return x.Taken
 	}
 	return nil
-}
-
-func (x *Credence) GetRecoveredControls() uint64 {
-	if x != nil {
-		return x.RecoveredControls
-	}
-	return 0
 }
 
 // A Doubt has what one try at a recovery leaves to the next.
@@ -3794,7 +3785,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04seal\x18\x04 \x01(\fR\x04seal\"=\n" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\x9c\x04\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xf0\x03\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
@@ -3807,9 +3798,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\frecovered_at\x18\xb2\x05 \x01(\x04R\vrecoveredAt\x12>\n" +
 	"\x0frecovering_from\x18\xb3\x05 \x01(\v2\x14.swarmweave.v1.StampR\x0erecoveringFrom\x12+\n" +
 	"\x05doubt\x18\xe8\a \x01(\v2\x14.swarmweave.v1.DoubtR\x05doubt\x120\n" +
-	"\apardons\x18\xe9\a \x03(\v2\x15.swarmweave.v1.PardonR\apardons\x12+\n" +
-	"\x05taken\x18\xea\a \x03(\v2\x14.swarmweave.v1.StampR\x05taken\x12.\n" +
-	"\x12recovered_controls\x18\xeb\a \x01(\x04R\x11recoveredControls\"\xa8\x02\n" +
+	"\apardons\x18\xe9\a \x03(\v2\x15.swarmweave.v1.PardonR\apardons\x12/\n" +
+	"\x05taken\x18\xea\a \x03(\v2\x18.swarmweave.v1.TestimonyR\x05taken\"\xa8\x02\n" +
 	"\x05Doubt\x12\x1f\n" +
 	"\vis_restored\x18\x01 \x01(\bR\n" +
 	"isRestored\x12*\n" +
@@ -3963,7 +3953,7 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	25, // 56: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
 	27, // 57: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
 	28, // 58: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	25, // 59: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Stamp
+	21, // 59: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
 	25, // 60: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
 	36, // 61: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
 	21, // 62: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony

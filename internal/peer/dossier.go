@@ -37,6 +37,7 @@ const (
 // The peer shows it, so that a coordinator can tell that its ledger is old. It is guarded by the peer's lock.
 type dossier struct {
 	term, plan, deal *pb.Testimony
+	stamp            *pb.Testimony   // that of the inventory on its disk
 	steps            []*pb.Testimony // one for each stage
 	lost             []*pb.Testimony // steps that the organiser has given up
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
@@ -117,6 +118,9 @@ func (d *dossier) show() []*pb.Testimony {
 	if d.term != nil && (d.term.Epoch != d.plan.GetEpoch() || d.term.Term != d.plan.GetTerm()) {
 		all = append(all, d.term)
 	}
+	if d.stamp != nil { // last, as an earlier release's coordinator reads no further
+		all = append(all, d.stamp)
+	}
 	return all
 }
 
@@ -124,6 +128,7 @@ func (d *dossier) show() []*pb.Testimony {
 func (p *Peer) openDossier() {
 	p.dossier = dossier{retraced: make(chan struct{}), bell: make(chan struct{}, 1), copyBell: make(chan struct{}, 1)}
 	p.dossier.store = witnessstore.New(filepath.Join(p.config.Dir, witnessFolder), p.receiptBytes())
+	p.dossier.stamp = p.dossier.store.Inventory().GetTestimony()
 	if err := p.dossier.read(p.config.Dir); err != nil {
 		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
 	}

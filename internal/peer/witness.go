@@ -23,7 +23,7 @@ const (
 	witnessFolder = "swarmweave-witness"
 	// It looks for new records after each receipt or news, but only so often, and without either this seldom.
 	copyPause, longestCopyPause = time.Second / 2, time.Minute
-	// A coordinator keeps what it is given in memory, so one that has restarted needs it again.
+	// A coordinator forgets what it has been given, so one that has restarted needs it again.
 	offerAgainAfter = 5 * time.Second
 	// One message has so much at most, and names so many receipts.
 	offerBytes, offerMarks = control.WindowBytes * 3 / 4, 256
@@ -75,35 +75,50 @@ func (p *Peer) recallOwed() {
 
 // keepCopy follows the ledger, or gives back to one that is old.
 func (p *Peer) keepCopy(ctx context.Context) {
+	var served *control.Asker
 	for kept := p.dossier.store.Inventory(); ctx.Err() == nil; {
-		err := errors.New("no conductor has seen this peer's testimonies")
-		if client := p.lines.Client(); p.lines.News().LedgerIsOld {
+		news, client, rest, err := p.lines.News(), p.lines.Client(), longestCopyPause, error(nil)
+		switch {
+		case news.LedgerIsOld:
 			var giving sync.WaitGroup
 			for _, client := range p.lines.Clients() {
 				giving.Go(func() { _ = p.giveBack(ctx, client, kept) }) // the next offer may do better
 			}
 			giving.Wait()
-			sleep(ctx, offerAgainAfter)
-		} else if client != nil && time.Since(p.lines.LastOrderAt()) < time.Second {
-			kept, err = p.copyRecords(ctx, client, kept)
+			rest = offerAgainAfter
+		case news.CopyWanted != served:
+			served = news.CopyWanted
+			kept, err = p.copyRecords(ctx, served.Client, kept, true)
+		case client != nil && time.Since(p.lines.LastOrderAt()) < time.Second: // a conductor has then seen this peer's testimonies
+			kept, err = p.copyRecords(ctx, client, kept, false)
+		default:
+			rest = 0
 		}
-		sleep(ctx, copyPause)
+		for began := time.Now(); time.Since(began) < copyPause && p.lines.News().CopyWanted == news.CopyWanted && sleep(ctx, copyPause/10); {
+		}
 		if err == nil { // The dossier tells of a disk that fails.
 			select {
 			case <-ctx.Done():
 			case <-p.dossier.copyBell:
-			case <-time.After(longestCopyPause):
+			case <-time.After(rest):
 			}
 		}
 	}
 }
 
 // copyRecords returns the inventory that is on the disk afterwards. It replaces one only once it has all of the next.
-func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kept *pb.SealedInventory) (*pb.SealedInventory, error) {
+// If it has been asked to, it shows its testimonies, and says when it is done.
+func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kept *pb.SealedInventory, isAsked bool) (*pb.SealedInventory, error) {
 	ctx, cancel := context.WithTimeout(ctx, offerPatience)
 	defer cancel()
 	store, next := p.dossier.store, kept
-	for request := (&pb.CopyRequest{Seal: kept.GetSeal()}); ; {
+	request := &pb.CopyRequest{Seal: kept.GetSeal()}
+	if isAsked {
+		p.mu.Lock()
+		request.Testimonies = p.dossier.show()
+		p.mu.Unlock()
+	}
+	for {
 		reply, err := client.Copy(ctx, request)
 		for _, piece := range reply.GetPieces() {
 			err = errors.Join(err, store.PutPiece(piece))
@@ -123,13 +138,18 @@ func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kep
 				pieces = append(pieces, bunch.Pieces...)
 			}
 		}
-		lacking := store.Lacks(pieces)
-		if len(lacking) > 0 {
+		if lacking := store.Lacks(pieces); len(lacking) > 0 {
 			request = &pb.CopyRequest{Seal: next.Seal, Wanted: lacking[:min(len(lacking), offerMarks)]}
-		} else if err := store.SetInventory(next, pieces); err != nil {
+			continue
+		}
+		if err := store.SetInventory(next, pieces); err != nil {
 			return kept, err
-		} else {
-			return next, nil
+		}
+		p.mu.Lock()
+		p.dossier.stamp = next.Testimony
+		p.mu.Unlock()
+		if kept, request = next, (&pb.CopyRequest{Seal: next.Seal}); !isAsked {
+			return kept, nil
 		}
 	}
 }

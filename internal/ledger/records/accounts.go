@@ -62,8 +62,11 @@ func (b *Book) settleAccounts(ctx context.Context) error {
 
 // upToDate returns the account as it was if there is an error.
 func (b *Book) upToDate(ctx context.Context, stage uint32, account *pb.Account) (*pb.Account, error) {
-	receipts, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, account.GetLastStep()+1), receiptKey(stage, never), clientv3.WithSerializable())
-	later := credit.Add(account, receipts)
+	later := account
+	err := b.eachPage(ctx, stage, account.GetLastStep()+1, func(page []*pb.Receipt) error {
+		later = credit.Add(later, page)
+		return nil
+	})
 	if err == nil && later != account {
 		err = b.withPersons(ctx, later)
 	}

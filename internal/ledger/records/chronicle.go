@@ -81,26 +81,29 @@ func (b *Book) unsettledChronicle(ctx context.Context, after uint64) (*pb.Chroni
 	if err != nil {
 		return nil, err
 	}
-	isFirst := fresh.LastStep == 0
-	stages := make([][]*pb.Receipt, b.Settings().Stages)
-	if b.Settings().Pipeline.GetMicrobatches() == 0 {
-		stages = stages[:1]
-	}
-	from := max(fresh.LastStep+1, after)     // a reader's last step again, for its rollbacks
-	for stage := range uint32(len(stages)) { // the first stage first: a step's receipts are stored together
-		if stages[stage], err = readAll[pb.Receipt](ctx, b, receiptKey(stage, from), receiptKey(stage, never), clientv3.WithSerializable()); err != nil {
-			return nil, err
+	isFirst := fresh.LastStep == 0 && after == 0
+	var weights []*pb.Receipt                                       // with only their totals
+	from := max(fresh.LastStep+1, after)                            // a reader's last step again, for its rollbacks
+	err = b.eachPage(ctx, 0, from, func(page []*pb.Receipt) error { // the first stage first: a step's receipts are stored together
+		var others [][]*pb.Receipt
+		for stage := uint32(1); stage < b.Settings().Stages && b.Settings().Pipeline.GetMicrobatches() > 0; stage++ {
+			same, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, page[0].Step), receiptKey(stage, page[len(page)-1].Step+1), clientv3.WithSerializable())
+			if others = append(others, same); err != nil {
+				return err
+			}
 		}
-	}
-	if isFirst && after == 0 {
-		account, err := atHand[pb.Account](ctx, b, accountKey(0))
-		if err != nil {
-			return nil, err
+		for i := 0; isFirst && i < len(page); i++ {
+			weights = append(weights, &pb.Receipt{Step: page[i].Step, Whole: page[i].Totals()})
 		}
-		fresh.WeightBefore = chronicle.WeightBefore(account, stages[0])
+		chronicle.Extend(fresh, page, others...)
+		return nil
+	})
+	if err != nil || !isFirst {
+		return fresh, err
 	}
-	chronicle.Extend(fresh, stages[0], stages[1:]...)
-	return fresh, nil
+	account, err := atHand[pb.Account](ctx, b, accountKey(0))
+	fresh.WeightBefore = chronicle.WeightBefore(account, weights)
+	return fresh, err
 }
 
 // joined adds those of some steps that are later than the first ones.

@@ -23,6 +23,15 @@ func (b *Book) ControlsAtHand(ctx context.Context) (*pb.Controls, error) {
 	return decode[pb.Controls](found.Value(0))
 }
 
+// ReadControls is given a way to look up one key.
+func ReadControls(get func(key string) ([]byte, error)) (*pb.Controls, error) {
+	stored, err := get(controlsKey)
+	if err != nil && !errors.Is(err, ErrNoRecord) { // an earlier release's run has none until they are changed
+		return nil, err
+	}
+	return decode[pb.Controls](stored)
+}
+
 // WatchControls calls seen with the controls, and after any change to them, until ctx ends or the ledger stops.
 func (b *Book) WatchControls(ctx context.Context, seen func(*pb.Controls)) error {
 	return b.follow(ctx, controlsKey, func(encoded []byte) {
@@ -33,7 +42,8 @@ func (b *Book) WatchControls(ctx context.Context, seen func(*pb.Controls)) error
 }
 
 // pinBackup has archives keep the way to the last steps of a backup that is restored. Its own controls name an earlier backup's.
-func pinBackup(database Database, stages uint32) error {
+// If witnesses may have a next version, it makes none, or the two could not be told apart.
+func pinBackup(database Database, stages uint32, isNewVersion bool) error {
 	var spans []*pb.Span
 	for stage := range stages {
 		next, err := database.Get(earliestKey(stage))
@@ -53,25 +63,22 @@ func pinBackup(database Database, stages uint32) error {
 	}
 	return editControls(database, func(controls *pb.Controls) {
 		controls.BackedUpBefore, controls.BackedUp, controls.BackingUp = controls.BackedUp, spans, nil
+		if isNewVersion {
+			controls.Version++
+		}
 	})
 }
 
 // SetTerms gives a restored run other terms than its backup's.
 func SetTerms(database Database, terms pb.Terms) error {
-	return editControls(database, func(controls *pb.Controls) { controls.Terms = terms })
+	return editControls(database, func(controls *pb.Controls) { controls.Version, controls.Terms = controls.Version+1, terms })
 }
 
-// editControls writes their next version.
 func editControls(database Database, edit func(*pb.Controls)) error {
-	stored, err := database.Get(controlsKey)
-	if err != nil && !errors.Is(err, ErrNoRecord) { // a run has none until they are changed
-		return err
-	}
-	controls, err := decode[pb.Controls](stored)
+	controls, err := ReadControls(database.Get)
 	if err != nil {
 		return err
 	}
-	controls.Version++
 	edit(controls)
 	encoded, err := encode(controls)
 	database.Put(controlsKey, encoded)

@@ -3,28 +3,26 @@ package records
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// epochLeap is more terms than the ledger can have lost without a peer having seen any.
-const epochLeap = 1 << 20
+// ErrInDoubt means that nothing was written, as the ledger may be old.
+var ErrInDoubt = errors.New("the ledger may be out of date")
 
-// epochAfterLoss is beyond any that the run can have had: by a leap, or a thousand for each millisecond since 1970.
-func epochAfterLoss(known, clockMs uint64) uint64 { return max(known+epochLeap, clockMs<<10) }
-
-// pardoned is the record after the organiser's word. An earlier word's doubts remain. A ledger that was shown to be old
-// may have gone on unnoticed before that, and nothing says since when.
-func pardoned(before *pb.Credence, epoch, plan uint64) *pb.Credence {
-	if before.GetLacks() != nil {
-		return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: 1, Archives: before.Archives}
+func checkUndoubted(credence []byte) error {
+	decoded, err := decode[pb.Credence](credence)
+	if wayback.IsInDoubt(decoded) {
+		return ErrInDoubt
 	}
-	return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: cmp.Or(before.GetDoubtfulFrom(), epoch), Archives: before.GetArchives()}
+	return err
 }
 
 // CredenceAtHand returns what this coordinator's copy says of the ledger's own age.
@@ -36,13 +34,33 @@ func (b *Book) CredenceAtHand(ctx context.Context) (*pb.Credence, error) {
 	return decode[pb.Credence](found.Value(0))
 }
 
-// Discredit records that the ledger lacks what was once confirmed, unless the organiser has given that up.
-func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony) error {
-	_, err := update(ctx, b, credenceKey, func(kept *pb.Credence) *pb.Credence {
-		if lacks.Epoch < max(kept.GetPardonedBelow(), kept.GetLacks().GetEpoch()+1) {
+// freshDoubt is that of a ledger which has been in none.
+func (b *Book) freshDoubt(ctx context.Context) (*pb.Doubt, error) {
+	if _, err := b.Stamp(ctx); err != nil { // so that this copy has caught up
+		return nil, err
+	}
+	_, own, _, err := b.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Doubt{Stamp: own.Inventory.Stamp}, nil
+}
+
+// Discredit records that the ledger lacks what was once confirmed, unless the organiser has given that up. It does nothing
+// if a recovery has ended since the caller's credence, as that may have brought it.
+func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony, recoveredAt uint64) error {
+	doubt, err := b.freshDoubt(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = update(ctx, b, credenceKey, func(kept *pb.Credence) *pb.Credence {
+		if lacks.Epoch < max(kept.GetPardonedBelow(), kept.GetLacks().GetEpoch()+1) || kept.GetRecoveredAt() != recoveredAt {
 			return kept
 		}
 		changed := proto.CloneOf(cmp.Or(kept, &pb.Credence{}))
+		if !wayback.IsInDoubt(changed) {
+			changed.Doubt = doubt
+		}
 		changed.Lacks, changed.Era, changed.BorneOutBy = lacks, 0, nil
 		return changed
 	})
@@ -79,34 +97,36 @@ func (b *Book) NoteArchive(ctx context.Context, id uint64) error {
 
 // Pardon is the organiser's word that the run goes on from this ledger, whatever it lacks. It ends any Term.
 func (b *Book) Pardon(ctx context.Context, now time.Time) error {
-	found, err := b.store.Read(ctx, clientv3.OpGet(epochKey), clientv3.OpGet(credenceKey))
-	if err != nil {
-		return err
+	for began := (*pb.Credence)(nil); ; {
+		before, revision, err := b.readShelf(ctx)
+		if err != nil {
+			return err
+		}
+		resumed, err := resume(before, b.Settings(), now, false)
+		if err != nil {
+			return err
+		}
+		if began = cmp.Or(began, resumed.credence); resumed.credence.PardonedBelow > began.PardonedBelow { // its own, or another coordinator's
+			return nil
+		}
+		if err := resumed.pardon(); err != nil {
+			return err
+		}
+		unchanged := []clientv3.Cmp{is(epochKey, "<", resumed.epoch)}
+		for _, prefix := range []string{credenceKey, stampKey, earliestPrefix, entryPrefix, membershipPrefix} {
+			unchanged = append(unchanged, clientv3.Compare(clientv3.ModRevision(prefix), "<", revision+1).WithPrefix())
+		}
+		if result, err := b.store.Insist(ctx, unchanged, resumed.shelf.changesFrom(before), nil); err != nil || result.Succeeded {
+			return err
+		}
 	}
-	before, err := decode[pb.Credence](found.Value(1))
-	if err != nil {
-		return err
-	}
-	epoch := epochAfterLoss(max(numberIn(found.Value(0)), before.Lacks.GetEpoch()), uint64(max(0, now.UnixMilli())))
-	plan, err := b.NewestPlan(ctx)
-	if err != nil {
-		return err
-	}
-	after, err := encode(pardoned(before, epoch, plan))
-	if err != nil {
-		return err
-	}
-	// If the condition fails, another coordinator's pardon has leapt as far.
-	_, err = b.store.Insist(ctx, []clientv3.Cmp{is(epochKey, "<", epoch)},
-		[]clientv3.Op{clientv3.OpPut(epochKey, number(epoch)), clientv3.OpPut(credenceKey, after)}, nil)
-	return err
 }
 
 // Outbid ends the Term, so that the next is well beyond an epoch which the ledger has lost.
 // It does nothing if another Term has been claimed.
 func (t *Term) Outbid(ctx context.Context, lost uint64) error {
 	_, err := t.Book.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", t.Epoch)},
-		[]clientv3.Op{clientv3.OpPut(epochKey, number(max(t.Epoch, lost)+epochLeap))}, nil)
+		[]clientv3.Op{clientv3.OpPut(epochKey, number(wayback.NextEpoch(max(t.Epoch, lost), 0)))}, nil)
 	return err
 }
 

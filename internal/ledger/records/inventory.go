@@ -3,7 +3,6 @@ package records
 import (
 	"context"
 	"crypto/sha256"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -21,68 +21,122 @@ import (
 
 const (
 	inventoryPieceBytes = 256 << 10
-	// A stage that lags by more plans goes on under an older one.
-	inventoryPlans = 8
+	// Archives keep all plans, the older ones in bunches of so many versions.
+	bunchedPlans = 32
 )
 
-// witnessed begin the keys that an inventory lists.
-var witnessed = []string{
-	recipeKey, controlsKey, codeKeysKey, editionPrefix, firstWeightsPrefix, bundlePrefix, checkpointPrefix, planPrefix, revokedPrefix, withdrawnPrefix,
-}
+// Every witness keeps the plans from so many steps before the hindmost stage's, as its receipts may lag behind its copy.
+var recentSteps uint64 = 64
 
 // A Copy is an inventory with its pieces. Do not change it.
 type Copy struct {
 	Inventory *pb.Inventory
 	// Pieces are by digest.
-	Pieces  map[[sha256.Size]byte][]byte
-	bunches map[bunchName]*pb.Inventory_Bunch
+	Pieces map[[sha256.Size]byte][]byte
+	// Testimony is for those who have stored it. It has no seal.
+	Testimony *pb.Testimony
+	bunches   map[bunchName]*pb.Inventory_Bunch
 }
 
 // A bunchName changes with any of its records.
 type bunchName struct {
-	from, to string
-	count    int
-	revision int64
+	of, from, to string
+	count        int
+	revision     int64
+	isBulky      bool
 }
 
-// bunchOf gives records that change together, or never, the same name.
-func bunchOf(key string) string {
-	if strings.HasPrefix(key, planPrefix) || !strings.Contains(key, "/") {
-		return key
+// bunchOf gives records that change together, or never, the same name. It is empty for one that no witness needs.
+func bunchOf(k kind, key string, recentPlan uint64) (name string, isBulky bool) {
+	switch isOld := k.merge == timeline && numberIn([]byte(key)) < recentPlan; {
+	case isOld && k.name == planPrefix:
+		return planKey(numberIn([]byte(key))/bunchedPlans) + " on", true
+	case isOld:
+		return "", false
+	case k.name == planPrefix || k.merge == overlay || !strings.Contains(key, "/"):
+		return key, k.isBulky
 	}
-	return path.Dir(key)
+	return path.Dir(key), k.isBulky
 }
 
-// list returns the witnessed records' bunches and their stamp, at a revision of this coordinator's copy.
-func (b *Book) list(ctx context.Context) (names []bunchName, inventory *pb.Inventory, revision int64, err error) {
-	gets := []clientv3.Op{clientv3.OpGet(credenceKey, clientv3.WithSerializable())}
-	for _, prefix := range witnessed {
-		gets = append(gets, clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(), clientv3.WithSerializable()))
+// recentPlan is the oldest version that every witness keeps.
+func recentPlan(earliest, firstSteps []*mvccpb.KeyValue) (version uint64) {
+	hindmost := uint64(never)
+	for _, pair := range earliest {
+		hindmost = min(hindmost, numberIn(pair.Value))
+	}
+	for _, pair := range firstSteps {
+		if numberIn(pair.Value) < hindmost-min(hindmost, recentSteps) {
+			version = numberIn(pair.Key)
+		}
+	}
+	return version
+}
+
+func lineageOf(c *pb.Credence) uint64 { return max(c.PardonedBelow, c.RecoveredAt) }
+
+// testimonyGets are what testimonyIn needs first in an outcome.
+func testimonyGets(options ...clientv3.OpOption) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(credenceKey, options...), clientv3.OpGet(stampKey, options...), clientv3.OpGet(controlsKey, options...)}
+}
+
+// testimonyIn goes by the stamp's own key alone, as an earlier release's deletion may take any other away.
+func testimonyIn(found Outcome) (*pb.Testimony, *pb.Credence, error) {
+	credence, err := decode[pb.Credence](found.Value(0))
+	if err != nil {
+		return nil, nil, err
+	}
+	controls, err := decode[pb.Controls](found.Value(2))
+	t := &pb.Testimony{Epoch: credence.PardonedBelow + 1, Stamp: &pb.Stamp{Lineage: lineageOf(credence)}, ControlsVersion: controls.GetVersion()}
+	for _, pair := range found.pairs(1) {
+		t.Stamp.Revision = pair.ModRevision
+	}
+	return t, credence, err
+}
+
+// Stamp says how far the witnessed records go.
+func (b *Book) Stamp(ctx context.Context) (*pb.Testimony, error) {
+	found, err := b.store.Read(ctx, testimonyGets()...)
+	if err != nil {
+		return nil, err
+	}
+	t, _, err := testimonyIn(found)
+	return t, err
+}
+
+// list returns the witnessed records' bunches, and a Copy without any, at a revision of this coordinator's ledger.
+func (b *Book) list(ctx context.Context) (names []bunchName, c *Copy, revision int64, err error) {
+	local, listed := clientv3.WithSerializable(), kindsThat(func(k kind) bool { return k.fate == witnessed })
+	gets := append(testimonyGets(local), clientv3.OpGet(earliestPrefix, clientv3.WithPrefix(), local), clientv3.OpGet(firstStepPrefix, clientv3.WithPrefix(), local))
+	first := len(gets)
+	for _, k := range listed {
+		gets = append(gets, clientv3.OpGet(k.name, clientv3.WithRange(k.end()), clientv3.WithKeysOnly(), local))
 	}
 	found, err := b.store.Read(ctx, gets...)
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	credence, err := decode[pb.Credence](found.Value(0))
+	testimony, credence, err := testimonyIn(found)
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	stamp := &pb.Stamp{Lineage: max(credence.PardonedBelow, credence.RecoveredAt)}
-	for i, prefix := range witnessed {
-		pairs := found.pairs(i + 1)
-		if prefix == planPrefix {
-			pairs = pairs[max(0, len(pairs)-inventoryPlans):]
-		}
-		for _, pair := range pairs {
-			if key := string(pair.Key); len(names) == 0 || bunchOf(names[len(names)-1].from) != bunchOf(key) {
-				names = append(names, bunchName{from: key})
+	stamp, recent := proto.CloneOf(testimony.Stamp), recentPlan(found.pairs(first-2), found.pairs(first-1))
+	for i, k := range listed {
+		for _, pair := range found.pairs(first + i) {
+			if k.isStamped() { // an earlier release has written it without the stamp
+				stamp.Revision = max(stamp.Revision, pair.ModRevision)
+			}
+			name, isBulky := bunchOf(k, string(pair.Key), recent)
+			if name == "" {
+				continue
+			} else if len(names) == 0 || names[len(names)-1].of != name {
+				names = append(names, bunchName{of: name, from: string(pair.Key), isBulky: isBulky})
 			}
 			names[len(names)-1].add(pair)
-			stamp.Revision = max(stamp.Revision, pair.ModRevision)
 		}
 	}
-	told := &pb.Credence{PardonedBelow: credence.PardonedBelow, PardonedPlan: credence.PardonedPlan, DoubtfulFrom: credence.DoubtfulFrom, Archives: credence.Archives}
-	return names, &pb.Inventory{Stamp: stamp, Credence: told}, found.Header.Revision, nil
+	credence.Era, credence.BorneOutBy, credence.Lacks, credence.Doubt = 0, nil, nil, nil
+	return names, &Copy{Inventory: &pb.Inventory{Stamp: stamp, Credence: credence}, Testimony: testimony}, found.Header.Revision, nil
 }
 
 func (n *bunchName) add(pair *mvccpb.KeyValue) {
@@ -91,11 +145,11 @@ func (n *bunchName) add(pair *mvccpb.KeyValue) {
 
 // Copy reads what has changed in this coordinator's ledger since an earlier one, which may be nil.
 func (b *Book) Copy(ctx context.Context, earlier *Copy) (*Copy, error) {
-	names, inventory, revision, err := b.list(ctx)
+	names, c, revision, err := b.list(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &Copy{Inventory: inventory, Pieces: map[[sha256.Size]byte][]byte{}, bunches: map[bunchName]*pb.Inventory_Bunch{}}
+	c.Pieces, c.bunches = map[[sha256.Size]byte][]byte{}, map[bunchName]*pb.Inventory_Bunch{}
 	for _, name := range names {
 		var bunch *pb.Inventory_Bunch
 		if earlier != nil && earlier.bunches[name] != nil {
@@ -106,7 +160,7 @@ func (b *Book) Copy(ctx context.Context, earlier *Copy) (*Copy, error) {
 		} else if bunch, err = b.readBunch(ctx, name, revision, c); err != nil {
 			return nil, err
 		}
-		c.bunches[name], inventory.Bunches = bunch, append(inventory.Bunches, bunch)
+		c.bunches[name], c.Inventory.Bunches = bunch, append(c.Inventory.Bunches, bunch)
 	}
 	return c, nil
 }
@@ -123,7 +177,7 @@ func (b *Book) readBunch(ctx context.Context, name bunchName, revision int64, in
 		all.Records = append(all.Records, &pb.Records_Record{Key: string(pair.Key), Value: pair.Value})
 	}
 	encoded, err := proto.Marshal(all)
-	bunch := &pb.Inventory_Bunch{IsBulky: strings.HasPrefix(name.from, bundlePrefix)}
+	bunch := &pb.Inventory_Bunch{IsBulky: name.isBulky}
 	for piece := range slices.Chunk(encoded, inventoryPieceBytes) {
 		digest := sha256.Sum256(piece)
 		bunch.Pieces, into.Pieces[digest] = append(bunch.Pieces, digest[:]), piece
@@ -131,38 +185,56 @@ func (b *Book) readBunch(ctx context.Context, name bunchName, revision int64, in
 	return bunch, err
 }
 
-// Lacks returns the digests of the pieces that are missing, and whether there is more than code among them.
-func (c *Copy) Lacks() (digests [][]byte, isMoreThanCode bool) {
+// Lacks returns the digests of the pieces that are missing, and whether a recovery needs any of them.
+func (c *Copy) Lacks() (digests [][]byte, isNeeded bool) {
 	for _, bunch := range c.Inventory.GetBunches() {
 		for _, digest := range bunch.Pieces {
 			if c.Pieces[[sha256.Size]byte(digest)] == nil {
-				digests, isMoreThanCode = append(digests, digest), isMoreThanCode || !bunch.IsBulky
+				digests, isNeeded = append(digests, digest), isNeeded || !bunch.IsBulky
 			}
 		}
 	}
-	return digests, isMoreThanCode
+	return digests, isNeeded
 }
 
-// records returns those of the bunches that are whole, by key.
-func (c *Copy) records() (map[string][]byte, error) {
-	values := map[string][]byte{}
-	for _, bunch := range c.Inventory.GetBunches() {
-		var pieces [][]byte
-		for _, digest := range bunch.Pieces {
-			pieces = append(pieces, c.Pieces[[sha256.Size]byte(digest)])
-		}
-		if slices.ContainsFunc(pieces, func(piece []byte) bool { return piece == nil }) {
+// sourcesOf has the whole bunches of those copies that lack nothing needed. Copies share most bunches, so each is decoded once.
+func sourcesOf(copies []*Copy) (sources []*wayback.Source, err error) {
+	decoded := map[string]*pb.Records{}
+	for _, c := range copies {
+		if _, isNeeded := c.Lacks(); isNeeded {
 			continue
 		}
-		all, err := decode[pb.Records](slices.Concat(pieces...))
-		if err != nil {
+		source := &wayback.Source{Stamp: c.Inventory.Stamp, Credence: c.Inventory.Credence, Records: map[string][]byte{}}
+		for _, bunch := range c.Inventory.Bunches {
+			name := string(slices.Concat(bunch.Pieces...))
+			if decoded[name] == nil {
+				if decoded[name], err = c.recordsOf(bunch); err != nil {
+					return nil, err
+				}
+			}
+			for _, record := range decoded[name].GetRecords() {
+				source.Records[record.Key] = record.Value
+			}
+		}
+		if source.Controls, err = decode[pb.Controls](source.Records[controlsKey]); err != nil {
 			return nil, err
 		}
-		for _, record := range all.Records {
-			values[record.Key] = record.Value
-		}
+		sources = append(sources, source)
 	}
-	return values, nil
+	return sources, nil
+}
+
+// recordsOf is nil if a piece is missing.
+func (c *Copy) recordsOf(bunch *pb.Inventory_Bunch) (*pb.Records, error) {
+	var encoded []byte
+	for _, digest := range bunch.Pieces {
+		piece := c.Pieces[[sha256.Size]byte(digest)]
+		if piece == nil {
+			return nil, nil
+		}
+		encoded = append(encoded, piece...)
+	}
+	return decode[pb.Records](encoded)
 }
 
 // Progress returns the deals and the controls in this coordinator's copy. They are nil if that has stopped.
@@ -179,8 +251,4 @@ func (b *Book) Progress() (*pb.Dealt, *pb.Controls) {
 		dataset.Description = "" // the next deal gives it again
 	}
 	return dealt, controls
-}
-
-func sortedKeys(values map[string][]byte, prefix string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(values)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 }

@@ -11,10 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// EndCountedInvites is for a restored ledger, which cannot know who has enrolled since its backup.
-func EndCountedInvites(database Database, now time.Time) {
-	database.Put(invitesFromKey, number(uint64(max(1, now.UnixMicro()))))
-}
+func invitesEndAt(now time.Time) []byte { return []byte(number(uint64(max(1, now.UnixMicro())))) }
 
 // lapseOf says why a ticket is no good whatever its count, or is empty.
 func (b *Book) lapseOf(ctx context.Context, ticket identity.Ticket) (string, error) {
@@ -24,12 +21,12 @@ func (b *Book) lapseOf(ctx context.Context, ticket identity.Ticket) (string, err
 	if !ticket.IsCounted() {
 		return "", nil
 	}
-	found, err := b.store.Read(ctx, clientv3.OpGet(invitesFromKey, clientv3.WithSerializable())) // no running ledger changes it
+	found, err := b.store.Read(ctx, clientv3.OpGet(invitesFromKey, clientv3.WithSerializable())) // only a way back changes it
 	if err != nil {
 		return "", err
 	}
 	if from := numberIn(found.Value(0)); from > 0 && ticket.Made.Before(time.UnixMicro(int64(from))) {
-		return "the invite may be spent, as the run has been restored from a backup since it was made", nil
+		return "the invite may be spent, as the run has been restored, recovered or forced since it was made", nil
 	}
 	return "", nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// The keys are laid out so that etcd itself can judge every rule, within the transaction that writes.
+// The keys are laid out so that etcd itself can judge every rule, within the transaction that writes. Each needs a row in kinds.go.
 const (
 	settingsKey = "settings"
 	recipeKey   = "recipe"
@@ -24,13 +24,15 @@ const (
 	codeKeysKey = "code-keys"
 	// foundedKey holds the epoch with which the run was last restored.
 	foundedKey = "founded"
-	// invitesFromKey holds the time of the last restore that lost the count of invites' uses, in Unix microseconds.
+	// invitesFromKey holds the time of the last way back that lost the count of invites' uses, in Unix microseconds.
 	invitesFromKey = "invites-from"
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 	// chronicledKey says how far the chronicle's pages go.
 	chronicledKey = "chronicled"
 	heldOutKey    = "held-out"
+	// stampKey is written with each change to the witnessed records. Only its revision counts.
+	stampKey = "stamp"
 
 	planPrefix         = "plan/"
 	firstStepPrefix    = "first-step/"
@@ -46,6 +48,14 @@ const (
 	bundlePrefix       = "bundle/"
 	firstWeightsPrefix = "first-weights/"
 	precedentPrefix    = "precedent/"
+	soonerPrefix       = "sooner/"
+	latestPrefix       = "latest/"
+	settledPrefix      = "settled-" + checkpointPrefix
+	entryPrefix        = "entry/"
+	membershipPrefix   = "membership/"
+	sizePrefix         = "size/"
+	chroniclePrefix    = "chronicle/"
+	accountPrefix      = "account/"
 
 	// never is the first step of the plan that is not yet stored, and the latest step of a stage that has not begun.
 	never = math.MaxUint64
@@ -55,11 +65,11 @@ func planKey(version uint64) string      { return planPrefix + number(version) }
 func firstStepKey(version uint64) string { return firstStepPrefix + number(version) }
 
 // soonerKey holds the version and the first steps of a plan that begins sooner in some stage.
-func soonerKey(version uint64) string { return "sooner/" + number(version) }
+func soonerKey(version uint64) string { return soonerPrefix + number(version) }
 
 // earliestKey and latestKey bound the step of a stage's next receipt. After its first, they are equal.
 func earliestKey(stage uint32) string { return earliestPrefix + number(uint64(stage)) }
-func latestKey(stage uint32) string   { return "latest/" + number(uint64(stage)) }
+func latestKey(stage uint32) string   { return latestPrefix + number(uint64(stage)) }
 
 func receiptKey(stage uint32, step uint64) string {
 	return receiptPrefix + number(uint64(stage)) + "/" + number(step)
@@ -72,13 +82,13 @@ func checkpointKey(record *pb.Checkpoint) string {
 // settledKey is there once a checkpoint's record is final.
 func settledKey(record *pb.Checkpoint) string { return "settled-" + checkpointKey(record) }
 
-func entryKey(n uint64) string { return "entry/" + number(n) }
+func entryKey(n uint64) string { return entryPrefix + number(n) }
 
-func membershipKey(stage uint32) string { return "membership/" + number(uint64(stage)) }
+func membershipKey(stage uint32) string { return membershipPrefix + number(uint64(stage)) }
 
 // sizeKey holds a receipt's length, and whether it is an abort's, so that pruning need not read receipts.
 func sizeKey(stage uint32, step uint64) string {
-	return "size/" + number(uint64(stage)) + "/" + number(step)
+	return sizePrefix + number(uint64(stage)) + "/" + number(step)
 }
 
 func volunteerKey(id identity.ID) string { return volunteerPrefix + number(id) }
@@ -90,9 +100,9 @@ func inviteKey(serial uint64) string    { return invitePrefix + number(serial) }
 func withdrawnKey(ticket uint64) string { return withdrawnPrefix + number(ticket) }
 
 // chronicleKey holds the page that has a step's figures.
-func chronicleKey(step uint64) string { return "chronicle/" + number(step/pageSteps) }
+func chronicleKey(step uint64) string { return chroniclePrefix + number(step/pageSteps) }
 
-func accountKey(stage uint32) string      { return "account/" + number(uint64(stage)) }
+func accountKey(stage uint32) string      { return accountPrefix + number(uint64(stage)) }
 func firstWeightsKey(stage uint32) string { return firstWeightsPrefix + number(uint64(stage)) }
 
 const numberDigits = 16

@@ -32,7 +32,9 @@ func (b *Book) withPersons(ctx context.Context, account *pb.Account) error {
 			if err != nil {
 				return err
 			}
-			line.Person = &volunteer.Person
+			if volunteer.Id != 0 { // after a way back, the roster has it only once it has called
+				line.Person = &volunteer.Person
+			}
 		}
 	}
 	return nil

@@ -62,11 +62,43 @@ func soonerAt(plans []*pb.Plan, stage uint32, step uint64) *pb.Plan {
 	return nil
 }
 
-// StageOf says in which stage a peer has its seat at a step, if in any.
+// StageOf says in which stage a peer has its seat at a step, if in any. After a way back, a step's plan may not have come back with its
+// receipts. Then only those can tell, and it fails with ErrPruned if none names the peer.
 func (b *Book) StageOf(ctx context.Context, id, step uint64) (stage uint32, isSeated bool, _ error) {
 	plan, err := b.PlanFor(ctx, step)
-	if stage, placed := plan.StagesByPeer()[id]; placed || err != nil {
-		return uint32(stage), placed, err
+	if err != nil {
+		return 0, false, err
+	}
+	stage, isSeated, err = b.seatUnder(ctx, plan, id, step)
+	if err != nil || b.Settings().Stages == 1 {
+		return stage, isSeated, err
+	}
+	if credence, err := b.CredenceAtHand(ctx); err != nil || lineageOf(credence) == 0 {
+		return stage, isSeated, err
+	}
+	var unknown error
+	for i := range b.Settings().Stages {
+		other := (stage + i) % b.Settings().Stages
+		receipt, err := b.receiptIfKept(ctx, other, step)
+		if err != nil || slices.ContainsFunc(receipt.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id }) {
+			return other, err == nil, err
+		}
+		if receipt == nil || receipt.Plan == plan.Version {
+			continue
+		}
+		actual, err := b.planAtHand(ctx, receipt.Plan)
+		if seat, isPlaced := actual.StagesByPeer()[id]; err != nil || isPlaced && seat == int(other) {
+			return other, err == nil, err
+		} else if actual.Version == 0 {
+			unknown = ErrPruned
+		}
+	}
+	return stage, isSeated && unknown == nil, unknown
+}
+
+func (b *Book) seatUnder(ctx context.Context, plan *pb.Plan, id, step uint64) (stage uint32, isSeated bool, _ error) {
+	if stage, placed := plan.StagesByPeer()[id]; placed {
+		return uint32(stage), true, nil
 	}
 	all, err := b.soonerPlans(ctx, clientv3.WithSerializable())
 	placings := map[uint64]map[uint64]int{} // by version

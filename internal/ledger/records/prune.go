@@ -6,6 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -18,7 +19,11 @@ type Retention struct {
 }
 
 // Prune drops old records. It needs no Term: what is too old to keep stays so, whoever leads by the time it is deleted.
+// A ledger in doubt keeps all, or its accounts would pass over steps that are yet to come back.
 func (b *Book) Prune(ctx context.Context, keep Retention) error {
+	if credence, err := atHand[pb.Credence](ctx, b, credenceKey); err != nil || wayback.IsInDoubt(credence) {
+		return err
+	}
 	receipts, oldestStep, err := b.receiptDeletes(ctx, keep)
 	if err != nil {
 		return err

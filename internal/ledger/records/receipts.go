@@ -6,6 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -44,6 +45,20 @@ func (b *Book) receipt(ctx context.Context, stage uint32, step uint64, options .
 	return nil, ErrUndecided
 }
 
+// Trace is history.Trace, in this ledger.
+func (b *Book) Trace(ctx context.Context, mark *pb.Mark) error {
+	return history.Trace(mark, func(stage uint32, step uint64) (*pb.Receipt, error) {
+		receipt, err := b.ReceiptAtHand(ctx, stage, step)
+		switch {
+		case errors.Is(err, ErrUndecided):
+			return nil, history.ErrLost
+		case errors.Is(err, ErrPruned):
+			return nil, history.ErrTooOld
+		}
+		return receipt, err
+	})
+}
+
 // LastReceipt returns a stage's newest receipt, or ErrUndecided if it has none.
 func (b *Book) LastReceipt(ctx context.Context, stage uint32) (*pb.Receipt, error) {
 	return b.lastReceipt(ctx, stage)
@@ -67,6 +82,20 @@ func (b *Book) lastReceipt(ctx context.Context, stage uint32, options ...clientv
 		return b.LastReceipt(ctx, stage)
 	}
 	return decode[pb.Receipt](last.Value(0))
+}
+
+// eachPage gives a stage's receipts from a step on, from this coordinator's copy. After a recovery there may be more than memory holds.
+func (b *Book) eachPage(ctx context.Context, stage uint32, fromStep uint64, take func([]*pb.Receipt) error) error {
+	for size := max(8, 256/int(b.Settings().Stages)); ; {
+		page, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, fromStep), receiptKey(stage, never), clientv3.WithSerializable(), clientv3.WithLimit(int64(size)))
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		if err := take(page); err != nil || len(page) < size {
+			return err
+		}
+		fromStep = page[len(page)-1].Step + 1
+	}
 }
 
 // Receipts returns a stage's kept receipts from a step on, in order.

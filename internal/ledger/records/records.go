@@ -89,7 +89,7 @@ func Open(ctx context.Context, store Store, pin identity.Pin) (*Book, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Book{store: store, pin: pin, founding: settings}
+	b := &Book{store: stamping{store}, pin: pin, founding: settings}
 	b.settings.Store(settings)
 	_, err = b.Recipe(ctx) // for the length of the vectors
 	return b, err

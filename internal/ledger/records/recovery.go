@@ -4,400 +4,396 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
-	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A ledger that is old takes back what its witnesses have kept. It stays old meanwhile, so nothing else writes to it.
+// A ledger in doubt takes back what its witnesses have kept. It stays in doubt meanwhile, so nothing else writes to it.
 // Each transaction leaves it sound, so a recovery may be killed anywhere, and then repeated or forced.
-
-// planLeap is more plans than the ledger can have lost beyond those that witnesses name.
-const planLeap = 1 << 20
-
-// ErrForked means that the witnesses and the ledger do not have one history.
-var ErrForked = errors.New("a step has been decided twice, so the witnesses' steps do not follow from this ledger's")
+// Package wayback and the table of kinds decide. This file only reads and writes.
 
 // Evidence is what witnesses have given back, under the coordinators' seals.
 type Evidence struct {
-	// Copy lacks nothing but code, or is nil.
-	Copy *Copy
-	// Receipts have their proofs.
-	Receipts    []*pb.Receipt
+	Copies      []*Copy
+	Receipts    []wayback.Given
 	Testimonies []*pb.Testimony
+	// Sealed are a coordinator's own. It may have died before any witness had the last of them.
+	Sealed []*pb.Testimony
 }
 
-// A Recovery is the right to write to an old ledger. A later one ends it, as does a pardon.
+// A Recovery is the right to write to a ledger in doubt. A later one ends it, as does a pardon.
 type Recovery struct {
-	term     Term
+	book     *Book
+	epoch    uint64
 	credence *pb.Credence
-	controls *pb.Controls
-	// Steps has, by stage, the receipts that have come back, in order.
-	Steps [][]*pb.Receipt
-	// ControlsVersion is the newest that any of their proofs names.
-	ControlsVersion uint64
+	shelf    shelf // as it is stored
+
+	// Receipts counts those that have come back.
+	Receipts int
+	// Overtaken is as in a wayback.Choice.
+	Overtaken bool
+	// Lacking is something that the ledger has had, and that nobody has given back, or nil.
+	Lacking *pb.Testimony
+	// Unclaimed is the same for a last step or change that no witness has been heard to have seen.
+	Unclaimed *pb.Testimony
 }
 
-// Recover stores the evidence. The ledger stays old until the Recovery is finished.
+// Recover stores the evidence. The ledger stays in doubt until the Recovery is finished.
 func (b *Book) Recover(ctx context.Context, evidence Evidence, now time.Time) (*Recovery, error) {
-	found, err := b.store.Read(ctx, clientv3.OpGet(epochKey), clientv3.OpGet(credenceKey))
+	r := &Recovery{book: b}
+	if err := r.begin(ctx, evidence, now); err != nil {
+		return nil, err
+	}
+	own, err := ownSource(r.shelf, r.credence)
 	if err != nil {
 		return nil, err
 	}
-	r := &Recovery{term: Term{Book: b, Epoch: numberIn(found.Value(0))}}
-	if r.credence, err = decode[pb.Credence](found.Value(1)); err != nil || r.credence.Lacks == nil {
-		return nil, cmp.Or(err, errors.New("the ledger is not known to lack anything"))
+	copies, err := sourcesOf(evidence.Copies)
+	if err != nil {
+		return nil, err
 	}
-	values, err := r.chooseRecords(ctx, evidence.Copy)
+	ranked := wayback.Ranked(own, copies)
+	learnt := wayback.Learnt(r.credence, ranked)
+	last, err := r.standing(ctx, learnt)
+	if err != nil {
+		return nil, err
+	}
+	choice := wayback.Choose(learnt, ranked, wayback.NewestEpoch(learnt, last, evidence.Receipts))
+	steps, err := wayback.Ledger{
+		Credence: learnt, Controls: choice.Controls, IsPipeline: b.Settings().Pipeline.GetMicrobatches() > 0, Last: last,
+		Stored: func(stage uint32, step uint64) (*pb.Receipt, error) {
+			if step > last[stage].GetStep() {
+				return nil, nil
+			}
+			return b.receiptIfKept(ctx, stage, step)
+		},
+	}.ChooseSteps(evidence.Receipts)
 	if err == nil {
-		err = r.chooseControls(ctx, values)
+		err = r.undo(ctx, last)
 	}
 	if err == nil {
-		err = r.chooseSteps(ctx, evidence.Receipts)
+		err = r.storeRecords(ctx, learnt, ranked, choice, steps.Last)
 	}
 	if err == nil {
-		err = r.begin(ctx, evidence, now)
+		err = r.storeSteps(ctx, steps)
 	}
 	if err == nil {
-		err = r.storeRecords(ctx, values)
+		err = r.storeLearnt(ctx, learnt, steps)
 	}
-	if err == nil {
-		err = r.storeDeals(ctx, evidence)
-	}
-	if err == nil {
-		err = r.storeLastSteps(ctx, values, evidence.Testimonies)
-	}
-	if err == nil {
-		err = r.storeEarlierSteps(ctx)
-	}
-	if err == nil && values != nil {
-		err = r.storeCheckpoints(ctx, values)
+	if r.Overtaken = choice.Overtaken; err == nil {
+		err = r.review(ctx, append(slices.Clip(evidence.Sealed), r.credence.Lacks), choice.Controls)
 	}
 	return r, err
 }
 
 // Finish lets the run go on. It pardons nothing: a witness that comes later with more stops the run again.
-func (r *Recovery) Finish(ctx context.Context) error {
-	r.credence.Lacks, r.credence.RecoveringFrom, r.credence.RecoveredAt = nil, nil, r.term.Epoch
-	encoded, err := encode(r.credence)
+func (r *Recovery) Finish(ctx context.Context, now time.Time) error {
+	resumed, err := resume(r.shelf, r.book.Settings(), now, false)
+	if err == nil {
+		err = resumed.shelf.put(credenceKey, wayback.Recovered(r.credence, resumed.epoch, resumed.controls.Version))
+	}
 	if err != nil {
 		return err
 	}
-	return r.write(ctx, clientv3.OpPut(credenceKey, encoded))
+	return r.write(ctx, resumed.shelf.changesFrom(r.shelf)...)
 }
 
 // write is one transaction.
 func (r *Recovery) write(ctx context.Context, writes ...clientv3.Op) error {
-	result, err := r.term.Book.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", r.term.Epoch)}, writes, nil)
+	result, err := r.book.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", r.epoch)}, writes, nil)
 	if err == nil && !result.Succeeded {
 		return ErrDeposed
 	}
 	return err
 }
 
-// writeAll takes as many transactions as it needs, and parts no group.
-func (r *Recovery) writeAll(ctx context.Context, groups [][]clientv3.Op) error {
-	var batch []clientv3.Op
-	var usedBytes int
-	for i, group := range groups {
-		for _, write := range group {
-			batch, usedBytes = append(batch, write), usedBytes+len(write.ValueBytes())
-		}
-		if i == len(groups)-1 || len(batch) >= MaxOperations/2 || usedBytes+len(groups[i+1][0].ValueBytes()) > MaxBytes/4 {
-			if err := r.write(ctx, batch...); err != nil {
-				return err
-			}
-			batch, usedBytes = nil, 0
-		}
-	}
-	return nil
+// A batch gathers writes until they fill a transaction.
+type batch struct {
+	*Recovery
+	writes    []clientv3.Op
+	usedBytes int
 }
 
-// chooseRecords returns the copy's, or nil if the ledger's own are newer.
-func (r *Recovery) chooseRecords(ctx context.Context, given *Copy) (map[string][]byte, error) {
-	_, own, _, err := r.term.Book.list(ctx)
-	if err != nil {
-		return nil, err
+// add parts no group.
+func (b *batch) add(ctx context.Context, group ...clientv3.Op) (err error) {
+	if len(b.writes) >= MaxOperations/2 || b.usedBytes+len(group[0].ValueBytes()) > MaxBytes/8 {
+		err = b.flush(ctx)
 	}
-	// A recovery's own writes do not make the records newer.
-	c := r.credence
-	if c.RecoveringFrom = cmp.Or(c.RecoveringFrom, own.Stamp); given == nil || given.Inventory.Stamp.Compare(c.RecoveringFrom) < 0 {
-		return nil, nil
-	}
-	told := given.Inventory.Credence
-	c.RecoveringFrom, c.Archives = given.Inventory.Stamp, slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Archives, told.Archives))))
-	if told.PardonedBelow > c.PardonedBelow {
-		c.PardonedBelow, c.PardonedPlan, c.DoubtfulFrom = told.PardonedBelow, told.PardonedPlan, told.DoubtfulFrom
-	}
-	return given.records()
-}
-
-func (r *Recovery) chooseControls(ctx context.Context, values map[string][]byte) (err error) {
-	if encoded := values[controlsKey]; encoded != nil {
-		r.controls, err = decode[pb.Controls](encoded)
-	} else {
-		r.controls, err = r.term.Book.ControlsAtHand(ctx)
-	}
+	b.writes, b.usedBytes = append(b.writes, group...), b.usedBytes+len(group[0].ValueBytes())
 	return err
 }
 
-// chooseSteps leaves out those that the organiser has given up, those of an edition that has not come back, and those
-// that a pipeline has not got in every stage.
-func (r *Recovery) chooseSteps(ctx context.Context, receipts []*pb.Receipt) error {
-	b := r.term.Book
-	byStage := make([]map[uint64]*pb.Receipt, b.Settings().Stages)
-	for stage := range byStage {
-		byStage[stage] = map[uint64]*pb.Receipt{}
+func (b *batch) flush(ctx context.Context) error {
+	writes := b.writes
+	if b.writes, b.usedBytes = nil, 0; len(writes) == 0 {
+		return nil
 	}
-	for _, receipt := range receipts {
-		if receipt.Epoch < r.credence.PardonedBelow || controls.EditionOf(r.controls, receipt.Edition.GetNumber()) == nil {
-			continue
-		}
-		if other := byStage[receipt.Stage][receipt.Step]; other != nil && other.History != receipt.History {
-			return forkedAt(receipt)
-		}
-		byStage[receipt.Stage][receipt.Step] = receipt
-		r.ControlsVersion = max(r.ControlsVersion, receipt.Proof.GetControlsVersion())
+	return b.write(ctx, writes...)
+}
+
+// begin ends any earlier try. It notes what has been heard, so that no later one succeeds without that.
+func (r *Recovery) begin(ctx context.Context, evidence Evidence, now time.Time) (err error) {
+	if r.shelf, _, err = r.book.readShelf(ctx); err != nil {
+		return err
 	}
-	var common uint64
-	for step := range byStage[0] {
-		if !slices.ContainsFunc(byStage, func(given map[uint64]*pb.Receipt) bool { return given[step] == nil }) {
-			common = max(common, step)
-		}
+	if r.credence, err = decode[pb.Credence](r.shelf[credenceKey]); err != nil || !wayback.IsInDoubt(r.credence) {
+		return cmp.Or(err, errors.New("the ledger is not in doubt"))
 	}
-	r.Steps = make([][]*pb.Receipt, len(byStage))
-	for stage, given := range byStage {
-		last, err := b.LastReceipt(ctx, uint32(stage))
-		if err != nil && !errors.Is(err, ErrUndecided) {
+	if r.credence.Doubt == nil { // an earlier release has found it old
+		if r.credence.Doubt, err = r.book.freshDoubt(ctx); err != nil {
 			return err
 		}
-		for _, step := range slices.Sorted(maps.Keys(given)) {
-			isNew, err := b.checkChain(ctx, given, step)
+		r.credence.Doubt.Stamp = cmp.Or(r.credence.RecoveringFrom, r.credence.Doubt.Stamp)
+	}
+	doubt := r.credence.Doubt
+	if doubt.Start == nil {
+		doubt.Start = &pb.Doubt_Start{}
+		for stage := range r.book.Settings().Stages {
+			doubt.Start.LastSteps = append(doubt.Start.LastSteps, max(1, numberIn(r.shelf[earliestKey(stage)]))-1)
+		}
+		if doubt.Start.Dealt, err = decode[pb.Dealt](r.shelf[dealtKey]); err != nil {
+			return err
+		}
+	}
+	heard := slices.Concat(doubt.Heard, evidence.Testimonies)
+	for _, t := range append(slices.Clip(evidence.Sealed), r.credence.Lacks) {
+		heard = append(heard, &pb.Testimony{Epoch: t.GetEpoch(), Plan: t.GetPlan(), Revoked: t.GetRevoked(), Dealt: t.GetDealt()})
+	}
+	for _, c := range evidence.Copies {
+		heard = append(heard, &pb.Testimony{Epoch: c.Inventory.Credence.PardonedBelow + 1, Stamp: c.Inventory.Stamp})
+	}
+	for _, g := range evidence.Receipts {
+		heard = append(heard, &pb.Testimony{Epoch: g.Epoch, Mark: &pb.Mark{Stage: g.Stage, Step: g.Step, History: g.History}})
+	}
+	doubt.Heard, r.epoch = wayback.Furthest(r.credence, heard), numberIn(r.shelf[epochKey])
+	next, after := nextEpoch(r.shelf, r.credence, now), maps.Clone(r.shelf)
+	after.putNumber(epochKey, next)
+	if err = after.put(credenceKey, r.credence); err == nil {
+		err = r.store(ctx, after)
+	}
+	r.epoch = next
+	return err
+}
+
+// store makes the ledger's shelf another, in one transaction.
+func (r *Recovery) store(ctx context.Context, after shelf) error {
+	changes := after.changesFrom(r.shelf)
+	r.shelf = after
+	return r.write(ctx, changes...)
+}
+
+func (b *Book) receiptIfKept(ctx context.Context, stage uint32, step uint64) (*pb.Receipt, error) {
+	receipt, err := b.receipt(ctx, stage, step, clientv3.WithSerializable())
+	if errors.Is(err, ErrUndecided) || errors.Is(err, ErrPruned) {
+		return nil, nil
+	}
+	return receipt, err
+}
+
+// standing has each stage's last receipt that no pardon has given up. An earlier try may have taken later ones from a
+// witness that knew of none. The ledger's own are in its accounts, and cannot go.
+func (r *Recovery) standing(ctx context.Context, learnt *pb.Credence) ([]*pb.Receipt, error) {
+	last, err := r.shelf.lastReceipts(r.book.Settings().Stages)
+	for stage := range uint32(len(last)) {
+		if !wayback.IsGivenUp(learnt, last[stage]) {
+			continue
+		}
+		sizes, err := r.book.readSizes(ctx, stage)
+		for err == nil && wayback.IsGivenUp(learnt, last[stage]) {
+			if step := last[stage].Step; step <= r.credence.Doubt.Start.LastSteps[stage] {
+				return nil, wayback.ForkedAt(stage, step)
+			}
+			if sizes, last[stage] = sizes[:max(0, len(sizes)-1)], nil; len(sizes) > 0 {
+				last[stage], err = r.book.receiptIfKept(ctx, stage, sizes[len(sizes)-1].step)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return last, err
+}
+
+// undo takes the stages back to these receipts, with the checkpoints that came with the later ones.
+func (r *Recovery) undo(ctx context.Context, last []*pb.Receipt) error {
+	after := maps.Clone(r.shelf)
+	checkpoints, err := after.checkpoints()
+	var deletes []clientv3.Op
+	for stage := range uint32(len(last)) {
+		next := last[stage].GetStep() + 1
+		if numberIn(after[earliestKey(stage)]) <= next {
+			continue
+		}
+		deletes = append(deletes, clientv3.OpDelete(receiptKey(stage, next), clientv3.WithRange(receiptKey(stage, never))),
+			clientv3.OpDelete(sizeKey(stage, next), clientv3.WithRange(sizeKey(stage, never))))
+		after.setLast(stage, last[stage])
+		maps.DeleteFunc(after, func(key string, _ []byte) bool {
+			return checkpoints[key].GetStep() >= next && checkpoints[key].Files[0].Stage == stage
+		})
+	}
+	if len(deletes) == 0 || err != nil {
+		return err
+	}
+	if err := after.markSettled(); err != nil {
+		return err
+	}
+	if err := r.write(ctx, append(deletes, after.changesFrom(r.shelf)...)...); err != nil {
+		return err
+	}
+	r.shelf, _, err = r.book.readShelf(ctx)
+	return err
+}
+
+// setLast bounds a stage's next step. The receipt may be nil.
+func (s shelf) setLast(stage uint32, receipt *pb.Receipt) {
+	earliest, latest := uint64(0), uint64(never)
+	if receipt != nil {
+		earliest, latest = receipt.Step+1, receipt.Step+1
+	}
+	s.putNumber(earliestKey(stage), earliest)
+	s.putNumber(latestKey(stage), latest)
+}
+
+// storeRecords writes the controls last, as they name editions and code.
+func (r *Recovery) storeRecords(ctx context.Context, learnt *pb.Credence, ranked []*wayback.Source, choice wayback.Choice, last []*pb.Receipt) error {
+	after, err := merged(r.shelf, learnt, ranked, choice, last)
+	if err != nil {
+		return err
+	}
+	changes, writes := after.changesFrom(r.shelf), batch{Recovery: r}
+	if i := slices.IndexFunc(changes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == controlsKey }); i >= 0 {
+		changes = slices.Concat(changes[:i], changes[i+1:], changes[i:i+1])
+	}
+	for _, change := range changes {
+		if err := writes.add(ctx, change); err != nil {
+			return err
+		}
+	}
+	if err := writes.flush(ctx); err != nil {
+		return err
+	}
+	r.shelf = after
+	_, err = r.book.Recipe(ctx) // for the settings
+	return err
+}
+
+// storeSteps first moves all stages on together, and then fills the way. A step that no witness has counts as pruned.
+func (r *Recovery) storeSteps(ctx context.Context, steps *wayback.Steps) error {
+	after := maps.Clone(r.shelf)
+	for _, receipt := range steps.Last {
+		if receipt != nil && receipt.Step >= numberIn(after[earliestKey(receipt.Stage)]) {
+			stored, err := receiptWrites(receipt)
 			if err != nil {
 				return err
 			}
-			if isNew && (b.Settings().Pipeline.GetMicrobatches() == 0 || step <= max(common, last.GetStep())) {
-				r.Steps[stage] = append(r.Steps[stage], given[step])
-			}
+			after.apply(stored)
+			after.setLast(receipt.Stage, receipt)
 		}
 	}
-	return nil
-}
-
-func forkedAt(receipt *pb.Receipt) error {
-	return fmt.Errorf("%w (at step %d of stage %d, or before)", ErrForked, receipt.Step, receipt.Stage)
-}
-
-// checkChain holds one of a stage's given receipts against those of the same step, the one before and the one after.
-func (b *Book) checkChain(ctx context.Context, given map[uint64]*pb.Receipt, step uint64) (isNew bool, _ error) {
-	receipt := given[step]
-	var stored [3]*pb.Receipt
-	for i := range stored {
-		var err error
-		stored[i], err = b.receipt(ctx, receipt.Stage, step-1+uint64(i), clientv3.WithSerializable())
-		if err != nil && !errors.Is(err, ErrUndecided) && !errors.Is(err, ErrPruned) {
-			return false, err
-		}
-	}
-	follows := func(before, after *pb.Receipt) bool {
-		return before == nil || after.GetHistory() == 0 || history.Extend(before.History, after) == after.History // older releases kept none
-	}
-	if stored[1] != nil && stored[1].History != receipt.History || !follows(cmp.Or(stored[0], given[step-1]), receipt) || !follows(receipt, stored[2]) {
-		return false, forkedAt(receipt)
-	}
-	return stored[1] == nil, nil
-}
-
-// begin leaps beyond every term that the ledger may have lost.
-func (r *Recovery) begin(ctx context.Context, evidence Evidence, now time.Time) error {
-	known := max(r.term.Epoch, r.credence.Lacks.Epoch, r.credence.RecoveringFrom.Lineage)
-	for _, t := range evidence.Testimonies {
-		known = max(known, t.Epoch)
-	}
-	epoch := epochAfterLoss(known, uint64(max(0, now.UnixMilli())))
-	encoded, err := encode(r.credence)
-	if err == nil {
-		err = r.write(ctx, clientv3.OpPut(epochKey, number(epoch)), clientv3.OpPut(credenceKey, encoded))
-	}
-	r.term.Epoch = epoch
-	return err
-}
-
-// storeRecords writes all but plans and checkpoints. The controls come last, as they name editions and code.
-func (r *Recovery) storeRecords(ctx context.Context, values map[string][]byte) error {
-	var writes [][]clientv3.Op
-	for _, key := range sortedKeys(values, "") {
-		if key != controlsKey && !strings.HasPrefix(key, planPrefix) && !strings.HasPrefix(key, checkpointPrefix) {
-			writes = append(writes, []clientv3.Op{clientv3.OpPut(key, string(values[key]))})
-		}
-	}
-	if encoded := values[controlsKey]; encoded != nil {
-		writes = append(writes, []clientv3.Op{clientv3.OpPut(controlsKey, string(encoded))})
-	}
-	if err := r.writeAll(ctx, writes); err != nil {
+	if err := r.store(ctx, after); err != nil {
 		return err
 	}
-	_, err := r.term.Book.Recipe(ctx) // for the settings
-	return err
+	writes := batch{Recovery: r}
+	for _, given := range slices.Concat(steps.New...) {
+		receipt, err := given.Read()
+		if err != nil {
+			return err
+		}
+		stored, err := receiptWrites(receipt)
+		if err == nil {
+			err = writes.add(ctx, stored...)
+		}
+		if r.Receipts++; err != nil {
+			return err
+		}
+	}
+	return writes.flush(ctx)
 }
 
-// storeDeals goes on after the last deal that anybody knows of. If only its end is known, every dataset skips that far.
-func (r *Recovery) storeDeals(ctx context.Context, evidence Evidence) error {
-	found, err := r.term.Book.store.Read(ctx, clientv3.OpGet(dealtKey))
+// storeLearnt comes last, as it says that the ledger has the newest copy. It goes on after the last deal that anybody knows of.
+// If only that one's end is known, every dataset skips so far.
+func (r *Recovery) storeLearnt(ctx context.Context, learnt *pb.Credence, steps *wayback.Steps) error {
+	own, err := decode[pb.Dealt](r.shelf[dealtKey])
 	if err != nil {
 		return err
 	}
-	own, err := decode[pb.Dealt](found.Value(0))
-	if err != nil {
-		return err
+	dealt, after := proto.CloneOf(own), maps.Clone(r.shelf)
+	if learnt.PardonedBelow != r.credence.PardonedBelow { // an earlier try may have taken deals that were given up
+		dealt = proto.CloneOf(learnt.Doubt.Start.Dealt)
 	}
-	dealt := proto.CloneOf(own)
-	for _, receipt := range evidence.Receipts {
-		if proved := receipt.Proof.GetDealt(); receipt.Epoch >= r.credence.PardonedBelow && proved.GetEnd() > dealt.End {
-			dealt = proto.CloneOf(proved)
-		}
+	if steps.Dealt.GetEnd() > dealt.End {
+		dealt = proto.CloneOf(steps.Dealt)
 	}
 	for _, dataset := range dealt.Datasets {
 		dataset.Description = named(own.Datasets, dataset.Name).GetDescription()
 	}
-	for _, t := range evidence.Testimonies {
-		if t.Epoch >= r.credence.PardonedBelow {
-			dealt.End = max(dealt.End, t.Dealt)
-		}
+	heard := append(learnt.Doubt.Heard, &pb.Testimony{Epoch: learnt.PardonedBelow + 1, ControlsVersion: steps.ControlsVersion})
+	if pardons := wayback.Pardons(learnt); len(pardons) > 0 {
+		heard, dealt.End = append(heard, pardons[len(pardons)-1].LastSteps...), max(dealt.End, pardons[len(pardons)-1].Dealt)
 	}
-	encoded, err := encode(dealt)
-	if err != nil || dealt.End == own.End {
+	learnt.Doubt.Heard, r.credence = wayback.Furthest(learnt, heard), learnt
+	for _, t := range learnt.Doubt.Heard {
+		dealt.End = max(dealt.End, t.Dealt)
+	}
+	if dealt.End != own.End {
+		err = after.put(dealtKey, dealt)
+	}
+	if err = errors.Join(err, after.put(credenceKey, learnt)); err != nil {
 		return err
 	}
-	return r.write(ctx, clientv3.OpPut(dealtKey, encoded))
+	return r.store(ctx, after)
 }
 
-// storeLastSteps moves all stages on together, with the plans for their next steps.
-func (r *Recovery) storeLastSteps(ctx context.Context, values map[string][]byte, testimonies []*pb.Testimony) error {
-	b := r.term.Book
-	var writes []clientv3.Op
-	var foremost *pb.Receipt
-	var known uint64
-	for stage, steps := range r.Steps {
-		last, err := b.LastReceipt(ctx, uint32(stage))
-		if err != nil && !errors.Is(err, ErrUndecided) {
+// review holds the ledger against all that this try and the earlier ones have heard.
+func (r *Recovery) review(ctx context.Context, sealed []*pb.Testimony, controls *pb.Controls) error {
+	checkpoints, err := r.shelf.checkpoints()
+	if err != nil {
+		return err
+	}
+	next := func(stage uint32) uint64 { return max(1, numberIn(r.shelf[earliestKey(stage)])) }
+	for key, record := range checkpoints {
+		if stage := record.Files[0].Stage; record.Step >= next(stage) && record.Step > 0 && !slices.Contains(r.credence.Doubt.Displaced, key) {
+			r.Lacking = &pb.Testimony{Mark: &pb.Mark{Stage: stage, Step: record.Step}}
+		}
+	}
+	heard := r.credence.Doubt.Heard
+	for i, t := range slices.Concat(heard, wayback.Furthest(r.credence, sealed)) {
+		lacking, err := r.lacking(ctx, t, controls)
+		switch isLast := lacking.GetStamp() != nil || lacking.GetMark() != nil && t.Mark.Step == next(t.Mark.Stage); {
+		case err != nil:
 			return err
-		}
-		if len(steps) > 0 && steps[len(steps)-1].Step > last.GetStep() {
-			last = steps[len(steps)-1]
-			stored, err := receiptWrites(last)
-			if err != nil {
-				return err
-			}
-			writes = append(append(writes, stored...), clientv3.OpPut(earliestKey(last.Stage), number(last.Step+1)),
-				clientv3.OpPut(latestKey(last.Stage), number(last.Step+1)))
-		}
-		if known = max(known, last.GetPlan()); last.GetStep() > foremost.GetStep() {
-			foremost = last
+		case i >= len(heard) && isLast:
+			r.Unclaimed = lacking
+		case lacking != nil && r.Lacking.GetMark() == nil: // a step says most
+			r.Lacking = lacking
 		}
 	}
-	for _, t := range testimonies {
-		known = max(known, t.Plan)
-	}
-	plans, err := r.plansToStore(ctx, values, foremost, known)
-	if err != nil {
-		return err
-	}
-	return r.write(ctx, append(writes, plans...)...)
+	return nil
 }
 
-// plansToStore adds those that have come back to the ledger's. It ends them with a fresh one, whose number no lost plan has had.
-func (r *Recovery) plansToStore(ctx context.Context, values map[string][]byte, foremost *pb.Receipt, known uint64) ([]clientv3.Op, error) {
-	b := r.term.Book
-	own, err := b.PlanFor(ctx, never)
-	if err != nil {
-		return nil, err
-	}
-	all := []*pb.Plan{own}
-	for _, key := range sortedKeys(values, planPrefix) {
-		plan, err := decode[pb.Plan](values[key])
-		if err != nil {
-			return nil, err
-		} else if plan.Version > own.Version {
-			all = append(all, plan)
-		}
-	}
-	newest := all[len(all)-1]
-	fresh := &pb.Plan{
-		Version: max(known, newest.Version) + planLeap, FirstStep: max(newest.FirstStep, foremost.GetStep()+1),
-		Stages: newest.Stages, Idled: newest.Idled, Controls: r.controls,
-	}
-	fresh.Surplus = controls.Surplus(b.Settings(), newest, fresh)
-	if foremost != nil && fresh.FirstStep == foremost.Step+1 { // its plan may be one that has not come back
-		count := controls.Pipeline(b.Settings(), fresh).GetMicrobatches()
-		fresh.Surplus = int64(foremost.MicrobatchesBefore + uint64(foremost.Microbatches) - foremost.Step*uint64(count))
-	}
-	all = append(all, fresh)
-	var writes []clientv3.Op
-	for i, plan := range all[1:] {
-		stored, err := planWrites(plan)
-		if err != nil {
+// lacking is the part of a testimony that the ledger does not have, or nil.
+func (r *Recovery) lacking(ctx context.Context, t *pb.Testimony, controls *pb.Controls) (*pb.Testimony, error) {
+	switch {
+	case t.Mark != nil:
+		if err := r.book.Trace(ctx, t.Mark); errors.Is(err, history.ErrLost) {
+			return &pb.Testimony{Mark: t.Mark}, nil
+		} else if !errors.Is(err, history.ErrTooOld) {
 			return nil, err
 		}
-		if ended := all[i].Version; ended+1 < plan.Version {
-			stored = append(stored, clientv3.OpPut(firstStepKey(ended+1), number(plan.FirstStep)))
-		}
-		writes = append(writes, stored...)
+	case t.ControlsVersion > controls.Version || t.Stamp != nil && !wayback.HasHad(r.credence, t.Stamp):
+		return &pb.Testimony{Stamp: &pb.Stamp{}}, nil
+	case t.Revoked > uint64(len(r.shelf.keys(revokedPrefix))):
+		return &pb.Testimony{Plan: t.Plan, Revoked: t.Revoked}, nil
 	}
-	return append(writes, clientv3.OpPut(firstStepKey(fresh.Version+1), number(never))), nil
-}
-
-// storeEarlierSteps fills the way to the last ones. A step that no witness has counts as pruned.
-func (r *Recovery) storeEarlierSteps(ctx context.Context) error {
-	var writes [][]clientv3.Op
-	for _, receipt := range slices.Concat(r.Steps...) {
-		stored, err := receiptWrites(receipt)
-		if err != nil {
-			return err
-		}
-		writes = append(writes, stored)
-	}
-	return r.writeAll(ctx, writes)
-}
-
-// storeCheckpoints replaces the ledger's with those of the copy whose steps are decided.
-func (r *Recovery) storeCheckpoints(ctx context.Context, values map[string][]byte) error {
-	b := r.term.Book
-	own, err := b.Checkpoints(ctx, 0)
-	if err != nil {
-		return err
-	}
-	stages, next, err := b.readNumbers(ctx, earliestKey(0), clientv3.GetPrefixRangeEnd(earliestPrefix))
-	if err != nil {
-		return err
-	}
-	var writes, forgotten [][]clientv3.Op
-	for _, record := range own {
-		if values[checkpointKey(record)] == nil {
-			forgotten = append(forgotten, checkpointDeletes(record))
-		}
-	}
-	for _, key := range sortedKeys(values, checkpointPrefix) {
-		record, err := decode[pb.Checkpoint](values[key])
-		if err != nil {
-			return err
-		}
-		if record.Step < next[slices.Index(stages, uint64(record.Files[0].Stage))] {
-			writes = append(writes, checkpointWrites(record, string(values[key])))
-		} else {
-			forgotten = nil // those that have taken their places cannot be used yet
-		}
-	}
-	return r.writeAll(ctx, append(writes, forgotten...))
+	return nil, nil
 }
 
 // receiptWrites stores one that a peer was given.

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -60,9 +59,12 @@ var ErrNoRecord = errors.New("the database holds no run")
 // A Database is a ledger that no coordinator runs yet.
 type Database interface {
 	Get(key string) ([]byte, error)
-	// LastKey returns the last of a range, which is without its end.
-	LastKey(from, to string) ([]byte, error)
+	// Range is without its end.
+	Range(from, to string) (map[string][]byte, error)
+	// Revision is the latest at which a record of a range was written.
+	Revision(from, to string) (int64, error)
 	Put(key, value string)
+	Delete(key string)
 }
 
 // Found writes what a new run begins with. Settings never pass through the log, so no record's bound is theirs.
@@ -84,51 +86,4 @@ func Found(database Database, settings *pb.Settings) error {
 		database.Put(latestKey(stage), number(never))
 	}
 	return nil
-}
-
-// Refound lets a run go on from a copy of its records, with so many coordinators unless that is 0. It returns the new generation, and
-// one that the copy's does not exceed.
-//
-// The run may have gone on after the copy, and the copy may have been restored before. So epochs leap, and
-// whatever the copy lacks of earlier ones is pardoned, unless witnesses are to give that back. A generation is a thousandth of its first
-// epoch, so it follows the copy's whatever the clock says.
-func Refound(database Database, coordinators uint32, recovers bool, clockMs uint64) (generation, copied uint64, err error) {
-	stored, err := database.Get(epochKey)
-	if err != nil {
-		return 0, 0, err
-	}
-	record, _ := database.Get(credenceKey) // Most ledgers have none, and this one has been verified.
-	before, err := decode[pb.Credence](record)
-	if err != nil {
-		return 0, 0, err
-	}
-	epoch := epochAfterLoss(max(numberIn(stored), before.Lacks.GetEpoch()), clockMs)
-	nextPlan, err := database.LastKey(firstStepKey(0), firstStepKey(never))
-	if err != nil {
-		return 0, 0, err
-	}
-	pardon, err := encode(pardoned(before, epoch, numberIn(nextPlan)-1))
-	if err != nil {
-		return 0, 0, err
-	}
-	database.Put(epochKey, number(epoch))
-	if !recovers {
-		database.Put(credenceKey, pardon)
-	}
-	settings, err := ReadSettings(database.Get)
-	if err != nil {
-		return 0, 0, err
-	}
-	if err := pinBackup(database, settings.Stages); err != nil {
-		return 0, 0, err
-	}
-	council, err := ReadCouncil(database.Get)
-	if err != nil {
-		return 0, 0, err
-	}
-	settings.Coordinators = cmp.Or(coordinators, council.Formed)
-	database.Put(councilKey, "")
-	encoded, err := proto.Marshal(settings)
-	database.Put(settingsKey, string(encoded))
-	return epoch >> 10, max(1, numberIn(stored)>>10), err
 }

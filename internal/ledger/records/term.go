@@ -33,27 +33,27 @@ type Term struct {
 }
 
 // Claim takes a new epoch. Once it returns, no older Term can write, so what is read next is final. It fails with
-// ErrDeposed unless this coordinator leads. A leader whose Term is deposed by a rival's late claim just claims again.
+// ErrDeposed unless this coordinator leads, and with ErrInDoubt. A leader whose Term is deposed by a rival's late claim just claims again.
 func (b *Book) Claim(ctx context.Context) (*Term, error) {
-	// The local copy is only a guess that saves a round trip.
-	guess, err := b.store.Read(ctx, clientv3.OpGet(epochKey, clientv3.WithSerializable()))
-	if err != nil {
-		return nil, err
-	}
-	for epoch := numberIn(guess.Value(0)); ; {
+	look := []clientv3.Op{clientv3.OpGet(epochKey, clientv3.WithSerializable()), clientv3.OpGet(credenceKey, clientv3.WithSerializable()), clientv3.OpGet(stampKey, clientv3.WithSerializable())}
+	found, err := b.store.Read(ctx, look...) // the local copy is only a guess that saves a round trip
+	for err == nil {
 		if !b.store.Leads() {
 			return nil, ErrDeposed
 		}
-		result, err := b.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", epoch)},
-			[]clientv3.Op{clientv3.OpPut(epochKey, number(epoch+1)), clientv3.OpPut(recordedKey, number(0))}, []clientv3.Op{clientv3.OpGet(epochKey)})
-		if err != nil {
+		if err := checkUndoubted(found.Value(1)); err != nil {
 			return nil, err
 		}
-		if result.Succeeded {
+		epoch := numberIn(found.Value(0))
+		writes := []clientv3.Op{clientv3.OpPut(epochKey, number(epoch+1)), clientv3.OpPut(recordedKey, number(0))}
+		if len(found.pairs(2)) == 0 { // an earlier release's stamp may rest on a record that no longer counts
+			writes = append(writes, clientv3.OpPut(stampKey, ""))
+		}
+		if found, err = b.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", epoch)}, writes, look); err == nil && found.Succeeded {
 			return &Term{Book: b, Epoch: epoch + 1}, nil
 		}
-		epoch = numberIn(result.Value(0))
 	}
+	return nil, err
 }
 
 // Inheritance returns the kept plans, and each stage's last receipt or nil. It asks no other coordinator: the claim

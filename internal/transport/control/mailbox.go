@@ -79,12 +79,12 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 		newer.Revoked = older.Revoked
 	}
 	newer.LastSteps = WithLastSteps(older.LastSteps, newer.LastSteps)
-	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
+	newer.HistoryLost, newer.CopyWanted = newer.HistoryLost || older.HistoryLost, newer.CopyWanted || older.CopyWanted
 	newer.SeenAs, newer.Controls = cmp.Or(newer.SeenAs, older.SeenAs), cmp.Or(newer.Controls, older.Controls)
 	newer.Rings = append(older.Rings[max(0, len(older.Rings)-mostRings):], newer.Rings...)
 	if newer.Epoch == 0 { // no conductor's, so it replaces only news
 		older.Coordinators, older.Revoked, older.SeenAs, older.Rings = newer.Coordinators, newer.Revoked, newer.SeenAs, newer.Rings
-		older.Controls, older.LastSteps = newer.Controls, newer.LastSteps
+		older.Controls, older.LastSteps, older.CopyWanted = newer.Controls, newer.LastSteps, newer.CopyWanted
 		return older
 	}
 	if older.Epoch == newer.Epoch {

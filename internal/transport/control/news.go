@@ -34,7 +34,12 @@ type News struct {
 	HistoryLost bool
 	// LedgerIsOld is set from when a coordinator says so until a conductor is heard.
 	LedgerIsOld bool
+	// CopyWanted is new each time that a coordinator asks the peer to copy its records. It is nil until one has.
+	CopyWanted *Asker
 }
+
+// An Asker is a coordinator.
+type Asker struct{ Client pb.CoordinatorClient }
 
 // So many rings wait for a peer at most.
 const mostRings = 1024
@@ -80,6 +85,10 @@ func (l *Lines) note(line *line, order *pb.Order) {
 	told := order.LedgerIsOld && time.Since(l.orderedAt) > SeekAfter
 	if old := told || (l.news.LedgerIsOld && order.Epoch == 0); old != l.news.LedgerIsOld {
 		l.news.LedgerIsOld = old
+		l.tell()
+	}
+	if order.CopyWanted {
+		l.news.CopyWanted = &Asker{line.client}
 		l.tell()
 	}
 	for _, ring := range order.Rings {

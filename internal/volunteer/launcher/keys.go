@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -18,11 +19,15 @@ func (l *Launcher) trust(handovers identity.Handovers) (identity.Trust, error) {
 	return identity.TrustFile{Dir: l.Dir, Run: l.Run, Invited: l.CodeKey, Accepted: l.NewCodeKey}.Follow(handovers)
 }
 
+var errInDoubt = errors.New("the run's coordinators cannot tell yet which code is the run's")
+
 // whichAndKey asks for the run's code, and follows the key that signs it.
 func (l *Launcher) whichAndKey(ctx context.Context) (*pb.WhichReply, error) {
 	named, err := l.Source.Which(ctx)
 	if err != nil {
 		return nil, err
+	} else if named.IsInDoubt {
+		return nil, errInDoubt
 	}
 	trust, err := l.trust(named.Handovers)
 	if err == nil && !trust.Knows(named.Handovers) {

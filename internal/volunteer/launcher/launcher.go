@@ -71,13 +71,24 @@ type Launcher struct {
 	preparing sync.Mutex
 	trusting  sync.Mutex
 	warning   sync.Once // of a strange key
-	users     sync.Map  // the digest that each trainer runs
+	waiting   sync.Once
+	users     sync.Map // the digest that each trainer runs
 }
 
 var errNoCode = errors.New("this run has no published code: ask its organiser for the script, and give its command last, such as: python train.py")
 
+// which gives nil while the ledger is in doubt. The peer must then start without code, as it may be the witness that ends that.
+// One whose owner has never accepted any has never run, and waits.
 func (l *Launcher) which(ctx context.Context) (*pb.WhichReply, error) {
 	named, err := l.whichAndKey(ctx)
+	for errors.Is(err, errInDoubt) {
+		if isGiven, _ := l.consentGiven(); isGiven {
+			return nil, nil
+		}
+		l.waiting.Do(func() { l.Log.Warn("waiting for the run's organiser", "why", err) })
+		volunteer.Sleep(ctx, time.Second)
+		named, err = l.whichAndKey(ctx)
+	}
 	switch {
 	case err != nil:
 		return nil, volunteer.Fatal(err)
@@ -100,7 +111,7 @@ func (l *Launcher) lackOfCode() error {
 // Offer gets the owner's consent, if that is still needed, and installs nothing.
 func (l *Launcher) Offer(ctx context.Context) error {
 	named, err := l.which(ctx)
-	if err == nil && l.Ask != nil && !l.isAccepted() {
+	if named != nil && l.Ask != nil && !l.isAccepted() {
 		_, err = l.offer(ctx, cmp.Or(named.Current, named.Coming))
 	}
 	return err
@@ -110,7 +121,7 @@ func (l *Launcher) Offer(ctx context.Context) error {
 // the run may need this peer to get from code that cannot be installed to the other.
 func (l *Launcher) Prepare(ctx context.Context) error {
 	named, err := l.which(ctx)
-	if err != nil {
+	if named == nil {
 		return err
 	}
 	digests := strings.Fields(named.Current + " " + named.Coming)

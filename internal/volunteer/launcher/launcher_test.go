@@ -30,6 +30,7 @@ type run struct {
 	handovers      atomic.Pointer[identity.Handovers]
 	bundles        map[string][]byte
 	status         atomic.Pointer[trainer.Status]
+	isInDoubt      atomic.Bool
 	printed        strings.Builder
 	asked, fetched int
 	answer         error
@@ -66,7 +67,7 @@ func (r *run) name(current, coming string) {
 
 func (r *run) Which(context.Context) (*pb.WhichReply, error) {
 	status := r.status.Load()
-	return &pb.WhichReply{Current: status.Edition.Code, Coming: status.ComingCode, Stopped: status.Stopped, Handovers: *r.handovers.Load()}, nil
+	return &pb.WhichReply{Current: status.Edition.Code, Coming: status.ComingCode, Stopped: status.Stopped, Handovers: *r.handovers.Load(), IsInDoubt: r.isInDoubt.Load()}, nil
 }
 
 func (r *run) Fetch(ctx context.Context, digest string) ([]byte, error) {
@@ -254,4 +255,22 @@ func TestWhatAScriptWroteOutlastsItsCode(t *testing.T) {
 			t.Errorf("%s leaves %q", script, left)
 		}
 	}
+}
+
+func TestALedgerInDoubtHasNoCodeSetUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRun(t)
+		r.name(r.sign(r.authority, "true"), "")
+		r.isInDoubt.Store(true)
+		time.AfterFunc(time.Minute, func() { r.isInDoubt.Store(false) })
+		began := time.Now()
+		if err := r.Offer(t.Context()); err != nil || r.asked != 1 || time.Since(began) < time.Minute {
+			t.Fatalf("a newcomer was asked %d times, after %v: %v", r.asked, time.Since(began), err)
+		}
+		r.name(r.sign(r.authority, "echo replaced"), "")
+		r.isInDoubt.Store(true)
+		if err := errors.Join(r.Offer(t.Context()), r.Prepare(t.Context())); err != nil || r.fetched != 1 {
+			t.Errorf("a witness has fetched %d bundles before its peer could start: %v", r.fetched, err)
+		}
+	})
 }

@@ -78,7 +78,7 @@ func (l *Launcher) stopIfReplaced(ctx context.Context, digest string, stop conte
 	var first *pb.WhichReply
 	for ; ctx.Err() == nil; volunteer.Sleep(ctx, every) {
 		named, err := l.Source.Which(ctx)
-		if err != nil {
+		if err != nil || named.IsInDoubt {
 			continue
 		}
 		first = cmp.Or(first, named)
