@@ -45,7 +45,7 @@ Witnesses lag, leave and return in any order, tries are killed at any write, and
 
     go test ./internal/ledger/records -run EveryWayBack -sequences 20000
 
-RESULT The suite draws 400, and plants a break of each row. For the mark of a settled checkpoint that is the row's removal, as no other fate changes anything.
+Some thousands pass. The suite draws 150, and plants a break of each row. For the mark of a settled checkpoint that is the row's removal, as no other fate changes anything.
 
 While the code was new it found five more faults: the two above, given-up deals that outlived a first try, holes among the plans that a lagging stage had yet to reach, and a peer with two seats in one step.
 

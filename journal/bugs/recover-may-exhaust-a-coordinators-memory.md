@@ -8,6 +8,6 @@
 
 **Fix.** They go to a file in the coordinator's folder, and are read one at a time. Accounts and history read them in pages.
 
-**Test.** MEMORY
+**Test.** None in the suite yet.
 
 **Cost.** As much disk as is offered, until the doubt ends.

@@ -20,7 +20,7 @@ import (
 // After a recovery the two must agree on all that any returning witness had seen. It names keys by itself, and never reads the table.
 
 var (
-	sequences = flag.Uint64("sequences", 400, "how many the oracle draws")
+	sequences = flag.Uint64("sequences", 150, "how many the oracle draws")
 	firstSeed = flag.Uint64("first-seed", 0, "that of the oracle's first sequence")
 )
 

@@ -84,5 +84,6 @@ func (r *resumption) doubt(before shelf, revision int64) error {
 		c.Doubt = &pb.Doubt{Stamp: cmp.Or(c.RecoveringFrom, &pb.Stamp{Lineage: lineageOf(c), Revision: revision})}
 	}
 	c.Doubt.IsRestored, c.Era, c.BorneOutBy = true, 0, nil
+	c.Lacks = cmp.Or(c.Lacks, &pb.Testimony{}) // by which a coordinator of the release before knows of it
 	return r.shelf.put(credenceKey, c)
 }
