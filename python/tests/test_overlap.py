@@ -9,13 +9,14 @@ import time
 
 import pytest
 import torch
-from by_hand import do
+from by_hand import CPU, do
 from safetensors.torch import load, load_file, save
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import Part, Stage, Work, activation_bytes, causal_lm
+from swarmweave.torch import Part, Stage, Work, activation_bytes, causal_lm, lane
 from swarmweave.torch.basis import Basis
+from swarmweave.torch.desk import Sitting, _Task
 from swarmweave.torch.passes import Job, Passes
 from swarmweave.torch.residuals import Residuals
 
@@ -218,6 +219,29 @@ def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together
     assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} <= {2, 3, 4}
     assert any(repair.fault == "refusal" for receipt in swarm.receipts() for repair in receipt.repairs)
     assert_same(found, one_process(swarm.receipts(), works, last))
+
+
+def test_no_guess_follows_a_sum_of_weights_that_have_changed():
+    def guess_after(factor):
+        def loss(output, labels):
+            part.module[0].weight.data.mul_(factor)
+            return (output - labels).square().mean()
+
+        part, job = build(0), Job(lambda *_: (torch.ones(3, 8), torch.ones(3, 1)), loss, None, None, None)
+        part.overlaps = True
+        bases = [Basis(part, Residuals()) for _ in range(2)]
+        earlier, later = (
+            Sitting(None, basis, Passes(job, part.module, Work(0, 1), basis.trained), lane.to(CPU)) for basis in bases
+        )
+        for event in "forward", "backward":
+            earlier.waiting.append(_Task(event, {"microbatch": 0, "stage": 0, "stages": 1}, {}, 0))
+            earlier.compute()
+        later.earlier = earlier
+        later.look_ahead()
+        return later.passes.work.guessed_from, torch.equal(later.basis.trained[0], part.module[0].weight)
+
+    assert guess_after(1) == ([0], False)
+    assert guess_after(300) == ([], True)
 
 
 def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together, works):

@@ -33,8 +33,8 @@ def follow(monkeypatch):
     """Gives each Work a `trail`. Tensors stay on their device, as a wait for it could hide a missing one."""
     every, begin, do, pack, look_ahead = [], Passes.__init__, Passes.do, Passes._pack, Sitting.look_ahead
 
-    def noting_begin(passes, *arguments):
-        begin(passes, *arguments)
+    def noting_begin(passes, *arguments, **options):
+        begin(passes, *arguments, **options)
         passes.work.trail = Trail(passes.work, every)
         every.append(passes.work.trail)
 

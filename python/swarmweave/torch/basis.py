@@ -42,15 +42,15 @@ class Basis:
         with self.in_place():
             self._fingerprint = fingerprint(self.weights())
 
-    def look_ahead(self, earlier: "Basis", passes: Passes) -> None:
-        """Guesses the update of the step before, from its passes so far. Weights that have changed stay to be found."""
+    def look_ahead(self, earlier: "Basis", passes: Passes | None) -> None:
+        """Guesses the update of the step before, from any passes so far. Weights that have changed stay to be found."""
         with self.in_place():
             weights = self.weights()
         if self.is_intact(weights):
-            sums = passes.sums()
+            sums, total = (passes.sums(), passes.weight) if passes else ({}, 0.0)
             own = {weight: sums[other] for weight, other in earlier._copies.items() if other in sums}
-            self._residuals.foresee(self._part, own, passes.weight)
-            lookahead.move_on(self._part, self._copies, own, passes.weight)
+            self._residuals.foresee(self._part, own, total)
+            lookahead.move_on(self._part, self._copies, own, total)
             self._fingerprint = fingerprint(weights)
 
     def serve(self, part: Part) -> None:

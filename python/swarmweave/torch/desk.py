@@ -139,8 +139,10 @@ class Sitting:
         """Is put off until the first task, or the earlier step's end, so that the guess has the most microbatches."""
         earlier, self.earlier = self.earlier, None
         if earlier:
-            self.basis.look_ahead(earlier.basis, earlier.passes)
-            self.passes.work.guessed_from = list(earlier.passes.work.microbatches)
+            # Outputs of a guess that had followed changed weights would leave before this step could be given up.
+            passes = earlier.passes if earlier.is_intact() else None
+            self.basis.look_ahead(earlier.basis, passes)
+            self.passes.work.guessed_from = list(passes.work.microbatches) if passes else []
 
     def compute(self) -> None:
         """Does the next task. An error waits until its step is the script's, which may never be."""
