@@ -37,7 +37,8 @@ def in_short(receipt):
 
 
 def note_cause(error):
-    causes.append(f"in {threading.current_thread().name}:\n{''.join(traceback.format_exception(error))}")
+    """To format it here would parse source, which Python 3.11 cannot do in two threads at once."""
+    causes.append((threading.current_thread().name, traceback.TracebackException.from_exception(error)))
 
 
 @pytest.fixture(autouse=True)
@@ -74,8 +75,9 @@ def pytest_runtest_makereport(item):
     report = yield
     if report.failed:
         swarms = [*item.stash.get(closed, []), *map(describe, open_swarms)]
+        errors = [f"in {thread}:\n{''.join(error.format())}" for thread, error in list(causes)]
         # The causes come last, as the end of a long log is what is kept.
-        for title, texts in ("swarms", swarms), ("errors of other threads", causes):
+        for title, texts in ("swarms", swarms), ("errors of other threads", errors):
             if texts:
                 report.sections.append((title, "\n".join(texts)))
     return report
