@@ -76,6 +76,7 @@ class Status(Message):
     bits: float = 32  # a value, in this peer's upload. Only a run with a target has fewer.
     learning_rate_factor: float = 1.0  # the organiser's, for the local steps of `step`
     needs_loss: bool = False  # with every gradient, for the run's guard
+    protocol: int = 0  # the version in which `step` goes on
     archive: bool = False  # the script runs under `swarmweave archive`, where it only follows the run
     trained: Trained | None = None  # before `step`
 

@@ -221,6 +221,14 @@ def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together
     assert_same(found, one_process(swarm.receipts(), works, last))
 
 
+@pytest.mark.parametrize("may_prove", [False, True])
+def test_a_neighbour_of_the_protocol_before_gets_nothing_but_the_output(may_prove):
+    job, task = Job(batch, None, None, None, None), {"microbatch": 0, "stage": 0, "stages": 2}
+    passes = Passes(job, build(0).module, Work(0, 1), may_prove=may_prove)
+    sent = load(do(passes, "forward", task, b""))
+    assert ("/likeness" in sent, task["repeatable"]) == (may_prove, may_prove)
+
+
 def test_no_guess_follows_a_sum_of_weights_that_have_changed():
     def guess_after(factor):
         def loss(output, labels):

@@ -151,8 +151,14 @@ class Passes:
         work: Work,
         trained: Iterable[torch.Tensor] = (),
         estimates: Sequence[norms.Estimate] = (),
+        *,
+        may_prove: bool = True,
     ) -> None:
-        """`trained` may have weights that are not the module's, such as a criterion's."""
+        """`trained` may have weights that are not the module's, such as a criterion's.
+
+        Unless it `may_prove` a pass repeatable, it says that none is, and sends no likeness.
+        """
+        self._may_prove = may_prove
         self._trained = list(trained)
         self._weights = list(dict.fromkeys([*module.parameters(), *self._trained]))
         self._job, self._module, self.work, self._estimates = job, module, work, estimates
@@ -313,7 +319,7 @@ class Passes:
             answer = self._compute(kept)
             if again and self._is_repeatable:
                 self._try_again(again, answer)
-            self._is_repeatable &= self.work.stage in self._job.tried - self._job.inexact
+            self._is_repeatable &= self._may_prove and self.work.stage in self._job.tried - self._job.inexact
             self._is_repeatable &= self._job.repeatable or not self._job.overlap  # two guesses never give equal bits
             if not (answer and self._is_repeatable and torch.is_grad_enabled()):
                 return answer

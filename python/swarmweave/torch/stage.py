@@ -30,6 +30,7 @@ DECLINED = {
 }
 # A module that takes no activation at all in so many steps, or runs out of memory in each, is itself at fault.
 MOST_UNFIT_STEPS = 3
+LIKENESS_PROTOCOL = 11  # a trainer of an earlier one would give a likeness to its module
 
 
 class Stage:
@@ -114,6 +115,7 @@ class Stage:
             return recipe.describe(part, stage)
 
         self._fitted: set[int] = set()  # the stages whose module has taken an activation here
+        self._may_prove = False
         self._unfit_steps = self._full_steps = self._refused_steps = 0
 
         def watched_loss(output: Any, labels: torch.Tensor) -> Any:
@@ -242,9 +244,11 @@ class Stage:
         new = {step: Basis(part, replica.residuals) for step in premises if step not in self._desk.sittings}
         if not (shown := replica.vouch()):  # after the copies and their fingerprints are made
             return None
+        self._may_prove = self._may_prove or replica.peer.status().protocol >= LIKENESS_PROTOCOL
         for step, basis in new.items():
             with basis.in_place():
-                passes = Passes(self._job, part.module, Work(state.stage, step), basis.trained, part.estimates)
+                work = Work(state.stage, step)
+                passes = Passes(self._job, part.module, work, basis.trained, part.estimates, may_prove=self._may_prove)
             self._desk.open(shown | {"step": step}, premises[step], basis, passes)
         return self._desk.sittings[state.step + 1]
 
