@@ -14,4 +14,6 @@
 
 ## What remains
 
-Before Linux 5.13, and in a sandbox with a kernel of its own, there is only the boot ID. So it is while a run still speaks protocol 10, whose peers show nothing else: an upgraded peer would otherwise pass for another computer than an older one beside it.
+Before Linux 5.13, and in a sandbox with a kernel of its own, there is only the boot ID. So it is for a peer of 0.3.0, or one whose service may not make a `memfd`. Such a peer is still one with all that show its boot ID.
+
+The first version counted by the new mark alone wherever there was one. A model testing it found that a filtered service and a volunteer beside it then passed for two. The leader now joins all that share either mark.

@@ -43,23 +43,18 @@ func mark(parts ...string) uint64 {
 // SeenFrom returns a peer's marks as a leading coordinator counts them. A run is rehearsed on the leader's own computer: each
 // other network namespace there stands for a computer, and so does each peer if the leader is nil, as that of a loopback address is.
 // A container does not, as real runs are made of those.
-//
-// Peers of protocol 10 show only the kernel's mark that a container can mask, so that counts while there may be any.
-func SeenFrom(leader, peer *pb.Host, hasOlderPeers bool) *pb.Host {
+func SeenFrom(leader, peer *pb.Host) *pb.Host {
 	switch {
 	case leader == nil || peer == nil:
 		return nil
 	case peer.Kernel == leader.Kernel && peer.Container == leader.Container && peer.System != leader.System:
 		return &pb.Host{Kernel: peer.System, System: peer.System}
-	case hasOlderPeers:
-		peer = pb.ShallowCopy(peer)
-		peer.Unmasked = 0
 	}
 	return peer
 }
 
-// Of names a peer's computer, among those that are up at one time. One without marks has its own.
-func Of(id uint64, host *pb.Host) uint64 { return cmp.Or(host.GetUnmasked(), host.GetKernel(), id) }
+// Of names a peer's computer, once a Register has had its marks. One without marks has its own.
+func Of(id uint64, host *pb.Host) uint64 { return cmp.Or(host.GetKernel(), id) }
 
 // MayBeOne compares marks that may be of different boots.
 func MayBeOne(a, b *pb.Host) bool {
@@ -67,5 +62,5 @@ func MayBeOne(a, b *pb.Host) bool {
 		return false
 	}
 	isShared := func(part uint64) bool { return slices.Contains(b.Hardware, part) }
-	return a.Kernel == b.Kernel || Of(0, a) == Of(0, b) || a.System == b.System || slices.ContainsFunc(a.Hardware, isShared)
+	return a.Kernel == b.Kernel || (a.Unmasked != 0 && a.Unmasked == b.Unmasked) || a.System == b.System || slices.ContainsFunc(a.Hardware, isShared)
 }

@@ -20,7 +20,6 @@ func TestWhoSharesAComputer(t *testing.T) {
 		share        bool
 	}{
 		"a volunteer's two containers":   {leader, &pb.Host{Kernel: 20, System: 21}, &pb.Host{Kernel: 20, System: 22}, true},
-		"two that mask their kernel":     {leader, &pb.Host{Kernel: 20, Unmasked: 5}, &pb.Host{Kernel: 30, Unmasked: 5}, true},
 		"two machines of one image":      {leader, &pb.Host{Kernel: 20, System: 21}, &pb.Host{Kernel: 30, System: 21}, false},
 		"two beside the leader":          {leader, leader, leader, true},
 		"the leader's two namespaces":    {leader, leader, &pb.Host{Kernel: 10, System: 12}, false},
@@ -28,16 +27,26 @@ func TestWhoSharesAComputer(t *testing.T) {
 		"the leader's two containers":    {leader, &pb.Host{Kernel: 10, System: 12, Container: 1}, &pb.Host{Kernel: 10, System: 13, Container: 2}, true},
 		"two in a run at a loopback IP":  {nil, leader, leader, false},
 	} {
-		if share := computer.Of(1, computer.SeenFrom(c.leader, c.a, false)) == computer.Of(2, computer.SeenFrom(c.leader, c.b, false)); share != c.share {
+		if share := computer.Of(1, computer.SeenFrom(c.leader, c.a)) == computer.Of(2, computer.SeenFrom(c.leader, c.b)); share != c.share {
 			t.Errorf("%s share one: %v", name, share)
 		}
 	}
 }
 
-func TestAnOlderPeerSharesAComputerWithAnUpgradedOne(t *testing.T) {
-	leader, older, upgraded := &pb.Host{Kernel: 10}, &pb.Host{Kernel: 20}, &pb.Host{Kernel: 20, Unmasked: 5}
-	if computer.Of(1, computer.SeenFrom(leader, older, true)) != computer.Of(2, computer.SeenFrom(leader, upgraded, true)) {
-		t.Error("they pass for two")
+func TestPeersThatShareEitherMarkOfAKernelAreOneComputer(t *testing.T) {
+	filtered, contained, plain := &pb.Host{Kernel: 20}, &pb.Host{Kernel: 30, Unmasked: 5}, &pb.Host{Kernel: 20, Unmasked: 5}
+	for _, hosts := range [][]*pb.Host{{filtered, plain}, {plain, filtered}, {contained, plain}, {filtered, contained, plain}} {
+		var register computer.Register
+		names := map[uint64]bool{}
+		for range 2 { // the third may be the first to link the others, which then report again
+			clear(names)
+			for _, host := range append(hosts, &pb.Host{Kernel: 40, Unmasked: 6}, &pb.Host{Kernel: 50}) {
+				names[computer.Of(1, register.Name(host))] = true
+			}
+		}
+		if len(names) != 3 {
+			t.Errorf("%v and two others are %d computers", hosts, len(names))
+		}
 	}
 }
 

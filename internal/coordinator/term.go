@@ -17,7 +17,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
-	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -52,6 +51,7 @@ type term struct {
 	deadline  time.Duration
 	dawdling  dawdling
 	witnesses witnesses
+	computers computer.Register
 }
 
 // An incomingReport is a report, and the stream on which it came.
@@ -218,7 +218,7 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 			if report.Archive != nil {
 				c.enlist(t, s.id)
 			}
-			report.Host = computer.SeenFrom(c.computer, report.Host, c.told.GetLeastLevel() < wire.Level11)
+			report.Host = t.computers.Name(computer.SeenFrom(c.computer, report.Host))
 			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Person: s.person, Report: report}
 		}
 		t.conductor.Hear(now, arrivals...)

@@ -10,4 +10,4 @@
 
 **Fix.** [Two more marks](../1051-marks-that-a-container-cannot-change.md), of up to 45 bytes in a report.
 
-**Tests.** `TestAContainerWithABootIDOfItsOwnIsOfTheSameComputer`, `TestTwoContainersMayBeOneComputerThatHasRebooted`.
+**Tests.** `TestAContainerWithABootIDOfItsOwnIsOfTheSameComputer`, `TestPeersThatShareEitherMarkOfAKernelAreOneComputer`, `TestTwoContainersMayBeOneComputerThatHasRebooted`.
