@@ -13,7 +13,7 @@ A model with steps on wrong weights got a warning from `export`, and was publish
 | Wrong weights that only the archive's audit has found | A rewind, or `--trust-step` |
 | One machine's word in production, or an audit that is due | A second computation |
 
-A pause travels as the disputes that archives already ask for, so an archive of 0.3.0 refuses too.
+A pause travels as the disputes that archives already ask for, so an archive of 0.3.0 refuses too. Without a coordinator, every harm that the folder's receipts or records tell of stands, resumed or not: at first `--offline` passed them all, as a model testing it found.
 
 ## Options
 

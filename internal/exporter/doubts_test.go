@@ -105,6 +105,20 @@ func TestNoModelLeavesTheRunThatHasStepsOfAnUnansweredHarm(t *testing.T) {
 	}
 }
 
+func TestAHarmThatTheFolderTellsOfStandsWithoutACoordinator(t *testing.T) {
+	a := newArchive(t)
+	a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 16)
+	a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
+	testkit.Check(t, a.Store.Receipts().Put(&pb.Receipt{Step: 41, Guard: &pb.Guard{Harm: &pb.Harm{Step: 40, GoodStep: 20}}}))
+	a.outage = os.ErrDeadlineExceeded
+	model, verdict, err := exporter.Choose(t.Context(), a.Store, archivestore.Choice{}, a.Ledger)
+	testkit.Check(t, err)
+	model.Close()
+	if said := fmt.Sprint(exporter.Refusal(model, verdict)); !strings.Contains(said, "all after step 20 is in doubt") {
+		t.Errorf("it takes step %d, and says %s", model.Step, said)
+	}
+}
+
 func TestAModelIsExportedAsSoonAsItsAuditEnds(t *testing.T) {
 	a := newArchive(t)
 	a.checkpoint(16)

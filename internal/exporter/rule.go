@@ -44,7 +44,8 @@ type Ledger func(ctx context.Context, model []*pb.Snapshot) (Verdict, error)
 func (ask Ledger) judge(ctx context.Context, store archivestore.Store, model []*pb.Snapshot) Verdict {
 	verdict, err := ask(ctx, model)
 	if err != nil {
-		return Verdict{Last: store.LastReceipts(len(model)), Unanswered: err}
+		last := store.LastReceipts(len(model))
+		return Verdict{Last: last, Disputes: store.Disputes(last), Unanswered: err}
 	}
 	return verdict
 }

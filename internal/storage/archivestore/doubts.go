@@ -54,6 +54,24 @@ func (s Store) doubt(states []*State, objections []*pb.Snapshot, choice Choice) 
 	slices.SortStableFunc(states, newestAndBestFirst)
 }
 
+// Disputes are for want of the ledger's. They have every harm that the last receipts or a record tell of, as the folder
+// does not know whether the organiser has resumed the run since.
+func (s Store) Disputes(last []*pb.Receipt) (all []*pb.Checkpoints_Dispute) {
+	add := func(harm *pb.Harm) { all = append(all, checkpoint.Disputes(nil, harm, uint32(len(last)))...) }
+	for _, receipt := range last {
+		add(receipt.GetGuard().GetHarm())
+	}
+	records, _ := s.Checkpoints().All() // Choose tells of one that cannot be read
+	for _, record := range records {
+		for _, file := range record.Files {
+			if from := file.Sketch.GetAstrayStep(); from > 0 {
+				add(&pb.Harm{Step: record.Step, GoodStep: from - 1, AstrayStage: &file.Stage})
+			}
+		}
+	}
+	return all
+}
+
 // computedStages are those of which a script has run here, and has left a save.
 func (s Store) computedStages() map[uint32]bool {
 	stages, folder := map[uint32]bool{}, s.Snapshots()
