@@ -85,7 +85,13 @@ func (r *Record) finish(o Overview) *Health {
 	case !r.isFinished || len(r.losses()) > 0:
 		return nil
 	}
-	return &Health{Finished, []string{fmt.Sprintf("The trainers ended their scripts after step %d. If that is the run's end, say so with `swarmweave stop`.", o.Step-1)}}
+	last := o.Step - 1
+	for _, round := range slices.Backward(r.rounds) {
+		if round.Step == last && round.Aborted != "" { // for a latecomer
+			last--
+		}
+	}
+	return &Health{Finished, []string{fmt.Sprintf("The trainers ended their scripts after step %d. If that is the run's end, say so with `swarmweave stop`.", last)}}
 }
 
 func stallsOf(o Overview) (stalls []string) {

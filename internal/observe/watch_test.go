@@ -134,6 +134,7 @@ func TestVerdicts(t *testing.T) {
 			r.Show()
 		}},
 		{observe.Finished, "ended their scripts after step 1", func(r *staged.Run) { finish(r) }},
+		{observe.Finished, "ended their scripts after step 1", func(r *staged.Run) { r.Decide("a latecomer has come"); finish(r) }},
 		{observe.Finished, "", func(r *staged.Run) { finish(r); r.Glance.Finished = false; r.Show() }}, // a new leader
 		{observe.Stalled, "has no peer", func(r *staged.Run) { finish(r); r.Glance.Finished = false; r.Glance.Stages[0].Step++; r.Show() }},
 		{observe.Stalled, "No conductor", func(r *staged.Run) { r.Now = r.Now.Add(10 * time.Second) }},

@@ -101,3 +101,16 @@ func TestNoStageBeginsWithTwoThatWouldWaitForTheArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersThatReturnWithTheirWeightsGoHome(t *testing.T) {
+	swarm := alike(12, 1000, 1000)
+	for i := range 6 {
+		swarm.Peers[6+i].Trained = new(2 - i/2)
+	}
+	stageOf := must(Replan(Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}, {{4, 5}}}}, swarm, pipelined(3, 1000), 1)).StageOf()
+	for _, p := range swarm.Peers[6:] {
+		if stageOf[p.ID] != *p.Trained {
+			t.Errorf("%d has the weights of stage %d, and is put in %d", p.ID, *p.Trained, stageOf[p.ID])
+		}
+	}
+}

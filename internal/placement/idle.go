@@ -234,7 +234,7 @@ func (m *model) seatIdled(plan, previous Plan) Plan {
 	}
 	for _, p := range newcomers {
 		stage := slices.Index(seats, slices.Min(seats))
-		if held, holds := m.swarm.Holders[p.ID]; holds {
+		if held, holds := m.returnsTo(p); holds {
 			stage = held
 		} else if p.Untried {
 			stage = slices.Index(rates, slices.Min(rates))

@@ -124,12 +124,19 @@ func (m *model) survivors(groups []grouping) (layout search.Layout, home []int) 
 		}
 	}
 	for i, p := range m.peers {
-		// A holder that was away for long, as when its whole stage lost power, goes back to where it is needed.
-		if stage, holds := m.swarm.Holders[p.ID]; holds && home[i] == joiner {
+		if stage, holds := m.returnsTo(&p); holds && home[i] == joiner {
 			layout[stage], home[i] = append(layout[stage], i), stage
 		}
 	}
 	return layout, home
+}
+
+// returnsTo is the stage of a peer that was away for long, as in a cut or a loss of power, and still has the state on disk or in its trainer.
+func (m *model) returnsTo(p *peer) (stage int, has bool) {
+	if stage, has = m.swarm.Holders[p.ID]; !has && p.Trained != nil {
+		return *p.Trained, true
+	}
+	return stage, has
 }
 
 func layoutOf(groups []grouping) search.Layout {

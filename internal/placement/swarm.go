@@ -30,6 +30,7 @@ type Peer struct {
 	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back
 	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
 	Dispensable bool    // it has no state to pass on, or an archive keeps that too
+	Trained     *int    // the stage whose weights its trainer has, if any
 	Beyond      []int   // for a joiner: the stages in which it cannot sit before the plan begins, as it has been in later steps
 	Untried     bool    // its link is only a guess
 	Unfilled    bool    // the slower way of its link has never been full, so it may be far faster

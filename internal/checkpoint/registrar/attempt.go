@@ -205,11 +205,12 @@ func (l *line) wantsLast() bool {
 	return !slices.ContainsFunc(l.members, func(s *stage) bool { return len(s.teams(l.changedAt())) == 0 && s.soundFile(l.changedAt()) == nil })
 }
 
-// soundFile is the stage's in a record that a halt needs bettered for another stage's sake, or nil.
+// soundFile is the stage's in a record that a halt or a latecomer is to better for another stage's sake, or nil.
 // Those who have loaded it could not compute it again, and no later step will come to stand in.
 func (s *stage) soundFile(step uint64) *pb.Checkpoint_File {
 	record := s.at(step)
-	if !s.view.AtBoundary || record == nil || record.Settled {
+	hasAbsentAuthor := slices.ContainsFunc(s.members, func(other *stage) bool { return other.absentAuthor() != nil })
+	if !s.view.AtBoundary && !hasAbsentAuthor || record == nil || record.Settled {
 		return nil
 	}
 	if file := s.fileIn(record); gradeOf(file.Basis) == sound && len(s.source(snapshotOf(step, file)).Holders) > 0 {

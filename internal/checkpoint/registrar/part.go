@@ -68,7 +68,7 @@ func (s *stage) advance(now time.Time) outcome {
 		return pending
 	}
 	s.begunAt, s.hopedAt = cmp.Or(s.begunAt, now), cmp.Or(s.hopedAt, now)
-	author, checker := find(s.stock, s.author), find(s.stock, s.checker)
+	author, checker := s.authorOfDraw(), find(s.stock, s.checker)
 	if author != nil && checker != nil {
 		s.askSeconders(author)
 		if why := s.objection(author, checker); why != "" { // even of one that has just been moved
@@ -264,6 +264,9 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 		s.check = &pb.Source{Snapshot: theirs.Snapshot, Holders: []*pb.Source_Holder{author.Holder}}
 		for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive && Holds(p.Standing, theirs.Snapshot) }) {
 			s.check.Holders = append(s.check.Holders, p.Holder)
+		}
+		if author.isAbsent {
+			s.check = s.source(theirs.Snapshot)
 		}
 		// Neither can dial the other, and their relay may have left. Both dial the archives, which then take the file first.
 		s.bridged = nil

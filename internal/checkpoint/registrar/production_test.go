@@ -133,3 +133,47 @@ func TestItTakesTwoMachinesToFindStepsAstray(t *testing.T) {
 		}
 	}
 }
+
+// ended is a production run whose last stage had one member, and whose volunteers have all left their files with an archive.
+func ended(t *testing.T, members ...int) *swarm {
+	s := newProduction(t, members...)
+	author := s.peers[len(s.peers)-1]
+	author.Host = &pb.Host{Kernel: 1, System: 1}
+	volunteers := slices.Clone(s.peers)
+	for stage := range members {
+		s.archive(false).Stage = stage
+	}
+	s.train(20)
+	s.pass(time.Minute)
+	for _, p := range volunteers {
+		p.dead = true
+	}
+	s.takeOver()
+	s.pass(time.Minute)
+	return s
+}
+
+func TestOneLatecomerSecondsTheLastCheckpointOfAMemberThatHasLeft(t *testing.T) {
+	for _, members := range [][]int{{1}, {2, 1}} {
+		s, last := ended(t, members...), len(members)-1
+		if s.IsChecked(last) || last > 0 && !s.IsChecked(0) {
+			t.Fatalf("the run has ended with %v", s.newest())
+		}
+		s.join(last).Host = &pb.Host{Kernel: 2, System: 2}
+		if s.pass(time.Minute); s.SettledStep(last) != 20 || !s.IsChecked(last) {
+			t.Errorf("with stages of %v, the newest is %v", members, s.newest())
+		}
+	}
+}
+
+func TestALatecomerSecondsNeitherItsOwnComputerNorAnotherState(t *testing.T) {
+	rebooted := ended(t, 1)
+	rebooted.join(0).Host = &pb.Host{Kernel: 2, System: 1}
+	rebooted.pass(10 * time.Minute)
+	rebooted.expectNoneSettled()
+
+	wrong := ended(t, 1)
+	wrong.join(0).wrong = true
+	wrong.pass(10 * time.Minute)
+	wrong.expectNoneSettled()
+}

@@ -56,6 +56,8 @@ type Peer struct {
 	Up, Down float64
 	// Unheard is the age of its standing.
 	Unheard time.Duration
+	// isAbsent says that only a record speaks for it.
+	isAbsent bool
 }
 
 func (p *Peer) id() uint64 { return p.Holder.Id }

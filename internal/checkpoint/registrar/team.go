@@ -136,7 +136,9 @@ func (s *stage) teams(step uint64) (teams []team) {
 	for _, archive := range archives {
 		teams = append(teams, s.around(archive, members, step))
 	}
-	if moved := s.movedWith(step); len(members) == 1 && moved != nil {
+	if late, isFound := s.latecomersTeam(members, step); isFound {
+		teams = append(teams, late)
+	} else if moved := s.movedWith(step); len(members) == 1 && moved != nil {
 		teams = append(teams, s.checking(moved, members, pb.Checkpoint_BASIS_TWO_KEYS))
 	} else if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))

@@ -18,16 +18,14 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.glanceAtStates(now),
 	}
 	glance.Relay = c.glanceAtRelay(now)
-	members := 0
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))
-		members += len(s.last.GetMembers())
 	}
 	glance.Stopped = c.controls.GetState() == pb.Controls_STATE_STOPPED
 	if c.controls.GetIsHarmUnanswered() {
 		glance.Harm = c.controls.Harm
 	}
-	glance.Finished = members > 0 && 2*c.ending.Finishers() > members
+	glance.Finished = c.ending.IsFinished()
 	glance.AllFinished = glance.Finished && c.ending.Others() == 0
 	for _, v := range c.volunteers {
 		if v.seat != nil && v.onlyAggregates() && v.silence(now) == nil {

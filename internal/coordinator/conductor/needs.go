@@ -12,7 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
-// Whatever machines a step or a halt waits for are in one list. The planner meets it if the run has any to spare, `status` shows it,
+// Whatever machines a step, a halt or an export waits for are in one list. The planner meets it if the run has any to spare, `status` shows it,
 // and a step that has begun without them gives way to the plan that brings them.
 
 // A need is one of a stage's. It stands while it is met too, or the planner would take from one stage what it gives to another.
@@ -56,7 +56,11 @@ func (s *stage) whyNeedy(now time.Time) string {
 }
 
 // plannersNeed has all the stage's, and that of a coming edition: two computations of the last state, unless one peer's will do.
+// One that all have left with a checked state asks for nobody, so that a latecomer goes where an export waits for it.
 func (s *stage) plannersNeed(now time.Time) (all placement.Need) {
+	if s.registrar.IsDeserted(s.index) && s.registrar.IsChecked(s.index) {
+		return all
+	}
 	for _, n := range s.needs(now) {
 		all = all.Max(n.Need)
 	}

@@ -35,7 +35,7 @@ func (s *seat) resting() *pb.Drop {
 // tendRests comes before the stages' ticks.
 func (c *Conductor) tendRests(now time.Time) {
 	if c.registrar.LargestBytes() > 0 || c.isPipelined() {
-		c.ending.Watch(len(c.stages), c.stages[0].last, each(c.everybody(), func(v *volunteer) rest.Trainer { return v.trainer(now) }))
+		c.ending.Watch(each(c.stages, func(s *stage) *pb.Receipt { return s.last }), each(c.everybody(), func(v *volunteer) rest.Trainer { return v.trainer(now) }))
 	}
 	for _, s := range c.stages {
 		if len(s.plan.GetIdled())+len(c.plans.Newest().GetIdled()) > 0 && s.phase != recovering {

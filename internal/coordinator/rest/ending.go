@@ -10,6 +10,7 @@ import (
 // are woken in their place, and the run is over once one of those ends there too, or finds no state.
 type Ending struct {
 	committed uint64
+	members   int // of that step
 	finishers int // those that have left are soon forgotten
 	others    int // members that may go on
 	isOver    bool
@@ -27,16 +28,24 @@ type Trainer struct {
 // IsOver reports whether the run is.
 func (e *Ending) IsOver() bool { return e.isOver }
 
-// Finishers counts the trainers that have called the last committed step their last, though they may have left.
-func (e *Ending) Finishers() int { return e.finishers }
+// IsFinished reports whether most who made the last committed step have called it their last, though they may have left.
+// No abort undoes that: with overlap, a latecomer is seated only once the step that was begun ahead has ended.
+func (e *Ending) IsFinished() bool { return e.members > 0 && 2*e.finishers > e.members }
 
 // Others counts the members whose trainers have not.
 func (e *Ending) Others() int { return e.others }
 
-// Watch takes the number of stages, one's last receipt, and all the trainers.
-func (e *Ending) Watch(stages int, last *pb.Receipt, trainers []Trainer) {
+// Watch takes each stage's last receipt, and all the trainers.
+func (e *Ending) Watch(receipts []*pb.Receipt, trainers []Trainer) {
+	last := receipts[0]
 	if last.GetAborted() == "" && last.GetStep() != e.committed {
 		*e = Ending{committed: last.GetStep()}
+	}
+	if last.GetAborted() == "" || last.Rollback() != nil {
+		e.members = 0
+		for _, receipt := range receipts {
+			e.members += len(receipt.GetMembers())
+		}
 	}
 	finished, others, isConfirmed := 0, 0, e.isOver
 	for _, t := range trainers {
@@ -55,5 +64,5 @@ func (e *Ending) Watch(stages int, last *pb.Receipt, trainers []Trainer) {
 		}
 	}
 	e.finishers, e.others = max(e.finishers, finished), others
-	e.isOver = isConfirmed && e.finishers >= max(others+1, stages)
+	e.isOver = isConfirmed && e.finishers >= max(others+1, len(receipts))
 }

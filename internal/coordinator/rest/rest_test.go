@@ -47,3 +47,18 @@ func TestAmongPeersWithNoStateTheFastestDownlinkIsWoken(t *testing.T) {
 		t.Errorf("it wakes %v", woken)
 	}
 }
+
+func TestARunStaysFinishedThroughAnAbortButNotThroughACommitOrARewind(t *testing.T) {
+	members := []*pb.Receipt_Member{{Id: 1}}
+	finisher := Trainer{Repose: &Repose{}, Report: &pb.Report{Standing: &pb.Standing{Finishing: true, Trainer: &pb.Position{Step: 6}}}}
+	for next, want := range map[*pb.Receipt]bool{
+		{Step: 7, Aborted: "a latecomer has come"}: true, {Step: 7, Members: members}: false,
+		{Step: 7, Aborted: "rewound", Rollbacks: []*pb.Rollback{{AtStep: 7, ToStep: 2}}}: false,
+	} {
+		var e Ending
+		e.Watch([]*pb.Receipt{{Step: 6, Members: members}}, []Trainer{finisher})
+		if e.Watch([]*pb.Receipt{next}, nil); e.IsFinished() != want {
+			t.Errorf("after %v it is finished: %v", next, !want)
+		}
+	}
+}

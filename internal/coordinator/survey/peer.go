@@ -38,8 +38,13 @@ func (p Peer) isIdle() bool { return p.Report.GetWork().GetIdle() }
 // placed is the peer in the planner's terms.
 func (p Peer) placed(form figures, links *estimator.Estimator, run Run) placement.Peer {
 	isBehind := p.Pursued != nil || (run.Pipelined && p.isBoundElsewhere(run.Plans))
+	var trained *int
+	if at := p.Report.GetStanding().GetTrainer(); at.GetStep() > 0 && int(at.Stage) < len(run.Stages) && !p.Report.Standing.Finishing {
+		trained = new(int(at.Stage))
+	}
 	return placement.Peer{
-		ID: p.ID, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !p.hasMetLimit(links), Hazard: p.Hazard,
+		Trained: trained,
+		ID:      p.ID, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !p.hasMetLimit(links), Hazard: p.Hazard,
 		Reachable: p.Reachable, Aggregates: p.Aggregates, OffWork: p.OffWork, Silent: p.Silent,
 		Computer:    p.Computer,
 		MemoryBytes: float64(p.Hello.GetStageMemoryBytes()),
