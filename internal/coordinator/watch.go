@@ -230,6 +230,7 @@ func (w *watcher) Overview() (overview observe.Overview) {
 		overview.Fleet = w.machines.Fleet(time.Now(), revoked)
 	})
 	overview.Terms = observe.DescribeTerms(w.resizedSettings(context.Background()), w.controls(context.Background()))
+	w.WithRecord(func(r *observe.Record) { overview.Terms = r.Qualify(overview.Terms) })
 	if w.signsCode.Load() {
 		overview.Terms = overview.Terms.WithSharedKey()
 	}

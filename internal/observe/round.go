@@ -35,6 +35,8 @@ type Round struct {
 
 	rollsBack bool
 	counts    bool // in the totals
+	// isUnsketched says that it has committed gradients of a state, and no sketch of that.
+	isUnsketched bool
 }
 
 func newRound(receipt *pb.Receipt) *Round {
@@ -43,6 +45,7 @@ func newRound(receipt *pb.Receipt) *Round {
 		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: printableAbort(receipt.Aborted), Diverged: divergedIn(receipt),
 		rollsBack: receipt.Rollback() != nil, Cause: Printable(receipt.Cause), Repairs: repairsOf(receipt.Repairs),
 		Measures: measuresIn(receipt), LostMicrobatches: int(receipt.LostMicrobatches),
+		isUnsketched: receipt.Aborted == "" && receipt.Stateful && receipt.Sketch == nil,
 	}
 }
 

@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"slices"
+
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -30,6 +32,14 @@ func DescribeTerms(run *pb.Settings, latest *pb.Controls) Terms {
 func (t Terms) WithSharedKey() Terms {
 	if t.Name == "production" {
 		t.Text += " Its coordinators and backups can sign code: `swarmweave rekey` moves that key out."
+	}
+	return t
+}
+
+// Qualify adds what a production run cannot keep, by its stages' last steps.
+func (r *Record) Qualify(t Terms) Terms {
+	if t.Name == "production" && slices.ContainsFunc(r.latest, func(round *Round) bool { return round != nil && round.isUnsketched }) {
+		t.Text += " Its trainers send no sketches, so a step can count work on wrong weights: see docs/local-api.md."
 	}
 	return t
 }

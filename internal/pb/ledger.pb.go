@@ -1488,6 +1488,8 @@ type Receipt struct {
 	Tie []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
 	// Two of the stage's trainers have agreed on a sketch, so all must send one.
 	Sketched bool `protobuf:"varint,67,opt,name=sketched,proto3" json:"sketched,omitempty"`
+	// Two computers have shown that sketch, so a replica that is unlike it replays.
+	Seconded bool `protobuf:"varint,1010,opt,name=seconded,proto3" json:"seconded,omitempty"`
 	// How many steps right before this one have changed no state.
 	AbortsBefore uint64 `protobuf:"varint,68,opt,name=aborts_before,json=abortsBefore,proto3" json:"aborts_before,omitempty"`
 	// Only older releases wrote it. Those before them did not say whether a run has a state.
@@ -1817,6 +1819,13 @@ func (x *Receipt) GetTie() []*Volunteer {
 func (x *Receipt) GetSketched() bool {
 	if x != nil {
 		return x.Sketched
+	}
+	return false
+}
+
+func (x *Receipt) GetSeconded() bool {
+	if x != nil {
+		return x.Seconded
 	}
 	return false
 }
@@ -3632,7 +3641,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\xf9\x14\n" +
+	"\f_weight_left\"\x96\x15\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3679,7 +3688,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
 	"loneSketch\x12*\n" +
 	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12\x1a\n" +
-	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
+	"\bsketched\x18C \x01(\bR\bsketched\x12\x1b\n" +
+	"\bseconded\x18\xf2\a \x01(\bR\bseconded\x12#\n" +
 	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12&\n" +
 	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x125\n" +

@@ -332,7 +332,9 @@ type Camp struct {
 	Sketch *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	Voters []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Of a working: it is the state after the step before, though the step is computed ahead.
-	Newer         bool `protobuf:"varint,4,opt,name=newer,proto3" json:"newer,omitempty"`
+	Newer bool `protobuf:"varint,4,opt,name=newer,proto3" json:"newer,omitempty"`
+	// Only in a record.
+	Places        []*Camp_Place `protobuf:"bytes,1010,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,11 +390,71 @@ func (x *Camp) GetNewer() bool {
 	return false
 }
 
+func (x *Camp) GetPlaces() []*Camp_Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+// A Place is a voter's computer.
+type Camp_Place struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Host          *Host                  `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Camp_Place) Reset() {
+	*x = Camp_Place{}
+	mi := &file_swarmweave_v1_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Camp_Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Camp_Place) ProtoMessage() {}
+
+func (x *Camp_Place) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Camp_Place.ProtoReflect.Descriptor instead.
+func (*Camp_Place) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_record_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Camp_Place) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Camp_Place) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
 var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
+	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
 	"\vRoundRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06clocks\x18\x02 \x03(\v2\x14.swarmweave.v1.ClockR\x06clocks\x12;\n" +
@@ -417,11 +479,15 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05ahead\x18\x03 \x01(\bR\x05ahead\x12/\n" +
-	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x01\n" +
+	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf9\x01\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x14\n" +
-	"\x05newer\x18\x04 \x01(\bR\x05newerJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x05newer\x18\x04 \x01(\bR\x05newer\x122\n" +
+	"\x06places\x18\xf2\a \x03(\v2\x19.swarmweave.v1.Camp.PlaceR\x06places\x1a@\n" +
+	"\x05Place\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x04host\x18\x02 \x01(\v2\x13.swarmweave.v1.HostR\x04hostJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_record_proto_rawDescOnce sync.Once
@@ -435,31 +501,35 @@ func file_swarmweave_v1_record_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_record_proto_rawDescData
 }
 
-var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_swarmweave_v1_record_proto_goTypes = []any{
 	(*RoundRecord)(nil), // 0: swarmweave.v1.RoundRecord
 	(*Clock)(nil),       // 1: swarmweave.v1.Clock
 	(*Membership)(nil),  // 2: swarmweave.v1.Membership
 	(*Passage)(nil),     // 3: swarmweave.v1.Passage
 	(*Camp)(nil),        // 4: swarmweave.v1.Camp
-	(*Schedule)(nil),    // 5: swarmweave.v1.Schedule
-	(*Sketch)(nil),      // 6: swarmweave.v1.Sketch
-	(*Volunteer)(nil),   // 7: swarmweave.v1.Volunteer
+	(*Camp_Place)(nil),  // 5: swarmweave.v1.Camp.Place
+	(*Schedule)(nil),    // 6: swarmweave.v1.Schedule
+	(*Sketch)(nil),      // 7: swarmweave.v1.Sketch
+	(*Volunteer)(nil),   // 8: swarmweave.v1.Volunteer
+	(*Host)(nil),        // 9: swarmweave.v1.Host
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
-	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
-	2, // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
-	5, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
-	4, // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
-	3, // 4: swarmweave.v1.Membership.passages:type_name -> swarmweave.v1.Passage
-	4, // 5: swarmweave.v1.Passage.workings:type_name -> swarmweave.v1.Camp
-	6, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	7, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
+	2,  // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
+	6,  // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
+	4,  // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
+	3,  // 4: swarmweave.v1.Membership.passages:type_name -> swarmweave.v1.Passage
+	4,  // 5: swarmweave.v1.Passage.workings:type_name -> swarmweave.v1.Camp
+	7,  // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	5,  // 8: swarmweave.v1.Camp.places:type_name -> swarmweave.v1.Camp.Place
+	9,  // 9: swarmweave.v1.Camp.Place.host:type_name -> swarmweave.v1.Host
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }
@@ -467,6 +537,7 @@ func file_swarmweave_v1_record_proto_init() {
 	if File_swarmweave_v1_record_proto != nil {
 		return
 	}
+	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_control_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
@@ -477,7 +548,7 @@ func file_swarmweave_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_record_proto_rawDesc), len(file_swarmweave_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

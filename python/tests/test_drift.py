@@ -197,10 +197,11 @@ def test_among_machines_that_round_alike_the_smallest_mishap_is_refused_at_once(
     assert torch.equal(eve, ada)
 
 
-def test_a_replay_finds_the_first_step_that_a_lone_member_made_on_wrong_weights(swarm_of, together):
-    swarm, peer = swarm_of(None, "eve", production=True)
+def test_a_replay_finds_the_first_step_that_a_lone_member_made_on_wrong_weights(swarm_of, together, tmp_path):
+    swarm, peer = swarm_of(None, "eve")
     swarm.add_archive()
     train(wrap(peer, once_in_step(3, spoil_a_weight)), 8)
+    swarm.control("set", production=True, coordinators=1, code_key=tmp_path / "key")
     peer.close()
     replayers = [swarm.add_peer("ada"), swarm.add_peer("ben")]
     together(wrap, replayers)

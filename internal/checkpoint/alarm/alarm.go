@@ -97,6 +97,12 @@ func (b *Ballot) Strike(id uint64) {
 // Of returns a key's sketch, or nil.
 func (b *Ballot) Of(id uint64) *pb.Sketch { return b.votes[id].sketch }
 
+// IsEmpty reports whether nobody has voted.
+func (b *Ballot) IsEmpty() bool { return len(b.votes) == 0 }
+
+// Keys lists those that have voted, in order.
+func (b *Ballot) Keys() []uint64 { return slices.Sorted(maps.Keys(b.votes)) }
+
 // Binding returns a key's sketch if that binds, or nil.
 func (b *Ballot) Binding(id uint64) *pb.Sketch {
 	if !b.votes[id].binds {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -51,17 +50,17 @@ func (r *Replica) reviewLoneMember(step uint64) {
 	}
 }
 
-// testify has a volunteer's replica vote without a hand-in: beside a lone member, and to end a tie.
+// testify has a volunteer's replica vote until its hand-in does.
 func (r *Replica) testify(standing *pb.Standing) {
 	step, isLive := r.live()
-	if !isLive || r.isInDoubt() || standing.Unattended || standing.Stuck || r.trainer.Last || r.sleeps {
+	if !isLive || r.isInDoubt() || r.sleeps {
 		return
 	}
-	last := r.shelf.Receipt(r.goal().GetStep())
-	standing.Follows = r.isAnothersAlone(last) && r.watch.idleFor > 1 && step+1 >= last.Step && r.lineage.sketches[step] != nil
-	standing.Dissents = r.lineage.dissents
-	hasReplayed := r.watch.idleFor > 1 && r.lineage.excusedUpTo >= step && slices.ContainsFunc(last.GetTie(), func(v *pb.Volunteer) bool { return v.Id == r.member.ID() })
-	if (standing.Follows || standing.Dissents || hasReplayed) && standing.Trainer == r.trainer.At {
-		standing.Sketch = r.lineage.sketches[step]
+	if _, hasHandedIn := r.madeIn[step+1]; standing.Trainer == r.trainer.At && (!hasHandedIn || r.member.HasRefused(step+1)) {
+		standing.Sketch = r.trainer.Sketch
+	}
+	if last := r.shelf.Receipt(r.goal().GetStep()); !standing.Unattended && !standing.Stuck && !r.trainer.Last {
+		standing.Follows = r.isAnothersAlone(last) && r.watch.idleFor > 1 && step+1 >= last.Step && r.lineage.sketches[step] != nil
+		standing.Dissents = r.lineage.dissents
 	}
 }

@@ -132,3 +132,17 @@ func TestATrainerThatHasFinishedLeavesItsDoubtedSaveForAThirdKeyToBearOut(t *tes
 		t.Errorf("it reports %v", s)
 	}
 }
+
+func TestAReplicaVotesWithoutAHandInAndReplaysIfTwoComputersWereUnlikeIt(t *testing.T) {
+	for _, isSeconded := range []bool{false, true} {
+		r := afterACheckpoint(t)
+		if r.catchUp(); r.standing().Sketch == nil {
+			t.Error("it does not vote")
+		}
+		r.commit(21)
+		r.ledger[21].Sketch, r.ledger[21].Seconded = sketchOf(trueWeights(20)+1e9), isSeconded
+		if r.catchUp(); slices.Contains(r.did, "load 16") != isSeconded {
+			t.Errorf("the receipt is seconded: %v, and the trainer did %q", isSeconded, r.did)
+		}
+	}
+}

@@ -76,10 +76,13 @@ func (r *Replica) review() {
 		return
 	}
 	r.reviewLoneMember(step)
-	// It may have gone wrong just before its end, which no hand-in then showed.
-	if next := r.shelf.Receipt(step + 1); step == l.loadedAt && next.GetStep() > l.excusedUpTo && differ(l.sketches[step], next.Sketch) {
-		l.excusedUpTo = next.Step
-		r.owe(wrong, 0, math.MaxUint64)
+	// Its vote may have come too late for a step, or it may have gone wrong just before its end, which no hand-in then showed.
+	for _, at := range []uint64{max(step, 1) - 1, step} {
+		next := r.shelf.Receipt(at + 1)
+		if (next.GetSeconded() || step == l.loadedAt) && next.GetStep() > l.excusedUpTo && differ(l.sketches[at], next.Sketch) {
+			l.excusedUpTo = next.Step
+			r.owe(wrong, 0, math.MaxUint64)
+		}
 	}
 	for _, n := range advice.Checkpoints {
 		if own := r.shelf.Saved(d.stage, n.GetSource().GetSnapshot().GetStep()); own != nil {

@@ -70,6 +70,10 @@ func (s *stage) assess(now time.Time) bool {
 	if isRetrying := s.screen(now); isRetrying || (s.awaitsVerdict(now) && mayWait) {
 		return false
 	}
+	if s.has(func(seat *seat) bool { return seat.revoked && !seat.isMember() && seat.stint().HasWorked }) { // no repair could help
+		s.abort(now, s.whyTainted())
+		return false
+	}
 	if hasRefused := s.refuseDiverged(now); hasRefused || s.awaitsContributions() {
 		return false
 	}

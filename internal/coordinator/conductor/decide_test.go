@@ -60,10 +60,20 @@ func TestAVerdictThatWaitsIsMadeAgainWhenItsKeepersAreGone(t *testing.T) {
 
 func TestAVerdictThatWaitsIsMadeAgainWithoutARevokedMember(t *testing.T) {
 	s := newPipelineScript(t, 5)
+	s.peers[4].hand.IsIdle = true
 	s.awaitOtherStage(s.keptBy(0, 1, 2))
 	s.Revoke(5)
 	if s.play(5*time.Second, s.holding); len(s.outcome.GetMembers()) != 4 || s.hasMember(4) {
 		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestNoStepCountsTheMicrobatchesOfARevokedWorker(t *testing.T) {
+	s := newPipelineScript(t, 5)
+	s.awaitOtherStage(s.keptBy(0, 1, 2))
+	s.Revoke(5)
+	if s.play(5*time.Second, s.holding); len(s.receipts) != 2 || s.receipts[1].Cause != "tainted" {
+		t.Errorf("the receipts are %v", s.receipts)
 	}
 }
 

@@ -44,7 +44,6 @@ func TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp(t *testing.T) {
 	}{
 		"like the member": {sketchOf(1), true},
 		"unlike it":       {sketchOf(2), false},
-		"late":            {nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := withArchive(inProduction(newScript(t, fastLink)))
@@ -56,12 +55,9 @@ func TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp(t *testing.T) {
 					report.Archive.Deposits = []*pb.Snapshot{offer.Snapshot}
 				}
 			}
-			if s.play(scriptedDeadline/2, s.holding); s.outcome != nil {
-				t.Fatalf("before the script's vote, the outcome is %v", s.outcome)
-			}
-			if c.vote != nil {
-				script.Trainer.Step, script.Sketch = s.last.Step, c.vote
-			}
+			s.play(2*scriptedHardEnd, s.holding)
+			s.expectWait("let the archive's script catch up")
+			script.Trainer.Step, script.Sketch = s.last.Step, c.vote
 			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || s.hasMember(0) != c.commits {
 				t.Errorf("the outcome is %v", s.outcome)
 			}

@@ -12,6 +12,9 @@ import (
 
 // hearAll takes in the reports that have arrived.
 func (s *stage) hearAll(now time.Time) {
+	if s.isOpen() && !s.second.isShown && !s.started() {
+		s.seekSecond(now)
+	}
 	digests, failed := false, false
 	for _, seat := range s.heard {
 		s.hear(now, seat)

@@ -26,7 +26,7 @@ type need struct {
 
 func (s *stage) needs(now time.Time) []need {
 	disks := need{why: s.whyTooFewDisks(now, 0), isMetBy: func(more int) bool { return s.whyTooFewDisks(now, more) == "" }}
-	second := need{why: s.whyUnseconded(), isMetBy: func(int) bool { return !s.maySecondItself(now) }}
+	second := need{why: cmp.Or(s.whyUnconfirmed(now), s.whyUnseconded()), isMetBy: func(int) bool { return !s.maySecondItself(now) }}
 	if controls.IsProduction(s.settings, s.controls) {
 		second.Trainers = 2
 		if !s.archives.CountFor(now, s.archived(), nil) {

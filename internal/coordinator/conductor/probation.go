@@ -15,14 +15,12 @@ func (s *seat) serveProbation(receipt *pb.Receipt) {
 }
 
 func (s *seat) showing(receipt *pb.Receipt) probation.Showing {
+	weights, replica := s.stage.weights(), s.replica()
 	switch {
-	case (s.stage.hasDiverged(s) || s.stage.workedAstray(s)) && receipt.Sketch != nil:
-		if s.stage.hasSpoilt(s) {
-			return probation.Spoilt
-		}
-		return probation.Astray
-	case s.stint().Misweighed != nil || s.stage.workedUnchecked(s): // or it could abort every step
+	case s.stint().Misweighed != nil, receipt.Sketch != nil && weights.WhySpoilt(replica) != "": // or it could abort every step
 		return probation.Spoilt
+	case receipt.Sketch != nil && (s.rejected.GetReason() == pb.Drop_REASON_DIVERGED || weights.IsOutvoted(replica)):
+		return probation.Astray
 	case s.isCounted() && receipt.Aborted == "":
 		return probation.Sound
 	}

@@ -120,7 +120,7 @@ func (s *stage) toRecord() (news recorded) {
 }
 
 func (s *stage) membership() *pb.Membership {
-	camps := s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)] // one sketch for each, so that a record does not grow by one for each vote
+	camps := each(s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)], s.withHosts) // one sketch for each, so that a record does not grow by one for each vote
 	if !s.isUnderWay() {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
 		return &pb.Membership{Schedule: schedule, Camps: camps, Passages: each(s.crews(), (*crew.Crew).ToRecord)}

@@ -174,7 +174,7 @@ func (s *seat) handIn() *pb.HandIn {
 }
 
 func (s *stage) holdsHandIns() bool {
-	return controls.Halts(s.plan) || s.awaitsSettings() || s.awaits != ""
+	return controls.Halts(s.plan) || s.awaitsSettings() || s.awaits != "" || s.awaitsSecond()
 }
 
 // offer is the hand-in that the peer reports, if the step could count it.

@@ -18,33 +18,46 @@ import (
 // Package alarm counts a step's sketches. This file passes them to it, and drops whom it finds. A new conductor has them from
 // the ledger: see record.go.
 
-// testify takes the sketch of any report as it arrives: a late hand-in is as good a witness as any.
+// testify takes the sketches of any report as it arrives, until the verdict leaves for the ledger. A late hand-in is as good a witness as any.
 func (v *volunteer) testify(report *pb.Report) {
 	if v.seat == nil {
 		return
 	}
 	s := v.seat.stage
-	if s.isDecided() || report.Step != s.step || int(report.Stage) != s.index {
+	isOver := s.isDecided() && (!s.isPipelined() || s.isConcluding() || s.verdict.Aborted != "")
+	if isOver || report.Step != s.step || int(report.Stage) != s.index {
 		return
 	}
 	s.ballot.Vote(v.id, v.person, v.name, report.HandIn.GetSketch(), false)
-	hasSketches := s.last.GetSketch() != nil || len(s.last.GetTie()) > 0 // or one key could have all refused
-	if at := report.Standing.GetTrainer(); hasSketches && at.GetStep()+1 == report.Step && at.GetStage() == report.Stage {
-		s.ballot.Vote(v.id, v.person, v.name, report.Standing.GetSketch(), false)
-	}
+	// Before a stage's first sketches, its first weights may yet give way, and one key's word could have all refused in a run that only averages.
+	hasSketches := s.last.GetSketch() != nil || len(s.last.GetTie()) > 0
 	if hasSketches || s.oldest().work != nil {
-		v.seat.voteByAsk(report)
+		for _, sketch := range s.askedWith(report) {
+			s.ballot.Vote(v.id, v.person, v.name, sketch, false)
+		}
+	}
+	if hasSketches || !s.ballot.IsEmpty() {
+		s.ballot.Vote(v.id, v.person, v.name, s.standsWith(report), false)
 	}
 	s.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
 }
 
-// voteByAsk lets a pipeline's replicas bear each other out before they begin. One that gets no microbatches hands nothing in.
-func (s *seat) voteByAsk(report *pb.Report) {
-	for _, ask := range report.Work.GetAsks() {
-		if ask.Base != nil && *ask.Base+1 == s.stage.step && ask.Stage == report.Stage {
-			s.stage.ballot.Vote(s.id, s.person, s.name, ask.Sketch, false)
+// standsWith is the sketch of the state after the last step with which a replica votes that has no work, or nil.
+func (s *stage) standsWith(report *pb.Report) *pb.Sketch {
+	if at := report.GetStanding().GetTrainer(); at != nil && at.Step+1 == s.step && int(at.Stage) == s.index {
+		return report.Standing.Sketch
+	}
+	return nil
+}
+
+// askedWith lists those of that state with which it has asked for microbatches, of this step or of the next.
+func (s *stage) askedWith(report *pb.Report) (sketches []*pb.Sketch) {
+	for _, ask := range report.GetWork().GetAsks() {
+		if ask.Base != nil && *ask.Base+1 == s.step && int(ask.Stage) == s.index {
+			sketches = append(sketches, ask.Sketch)
 		}
 	}
+	return sketches
 }
 
 // hasNamed reports whether a reported hand-in is the one that the step knows of this seat.
@@ -72,11 +85,20 @@ func (s *seat) owesVote() bool {
 	return isAwaited && s.silence(now) == nil && s.stage.ballot.Of(s.id) == nil
 }
 
+// mayYetVote reports whether a member that needs to hand nothing in is applying the last result. Where no two agree, the step waits for it
+// until its deadline.
+func (s *seat) mayYetVote() bool {
+	stage, at := s.stage, s.standing().GetTrainer()
+	hadFailed := slices.ContainsFunc(stage.last.GetRepairs(), func(r *pb.Repair) bool { return r.Id == s.id })
+	isNear := at != nil && int(at.Stage) == stage.index && at.Step+2 >= stage.step && !s.standing().GetFinishing() && !hadFailed
+	return isNear && s.isActive() && s.Known() && !s.hasHandedIn() && stage.ballot.Of(s.id) == nil && !stage.isOverdue(stage.tickedAt)
+}
+
 // awaitedArchive is the party to the last step's tie whose script has yet to show its state again, or nil.
 // To have replayed sooner does not make the volunteers right.
 func (s *stage) awaitedArchive() *pb.Volunteer {
 	for _, party := range s.last.GetTie() {
-		if party.Name != identity.ArchiveName || s.auditor != 0 || s.revoked[party.Id] {
+		if party.Name != identity.ArchiveName || s.audit.sketch != nil || s.revoked[party.Id] {
 			continue
 		}
 		hasScript := s.tickedAt.Sub(s.bornAt) < keepers.SilentAfter
@@ -92,40 +114,57 @@ func (s *stage) awaitedArchive() *pb.Volunteer {
 	return nil
 }
 
-// needsSecondSketch reports whether only one computer vouches for the step's weights, while there is time to wait for an
-// archive's script that is applying the last result.
-func (s *stage) needsSecondSketch() bool {
-	hasVoted := func(seat *seat) bool { return s.ballot.Of(seat.id) != nil }
-	return s.isProduction() && s.elapsed(s.tickedAt) < s.deadline && len(s.computersOf(hasVoted)) == 1
+// An audit is the vote of an archive's script. It outlasts the archive's silence.
+type audit struct {
+	id     uint64
+	sketch *pb.Sketch
+	origin
 }
 
-// audit returns an archive whose script has the step's state, with its sketch, and whether some script is about to have it.
-func (s *stage) audit() (auditor uint64, sketch *pb.Sketch, scriptFollows bool) {
+func (s *stage) hearAudits() {
+	s.audit.isLive = false
+	if s.revoked[s.audit.id] {
+		s.audit = audit{}
+	}
 	for id, report := range s.archives.Heard(s.tickedAt, keepers.SilentAfter) {
 		standing := keepers.StandingIn(report, s.index)
 		if standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
-			auditor, sketch = id, standing.Sketch
+			s.audit = audit{id, standing.Sketch, origin{report.Host, true}}
 		}
-		scriptFollows = scriptFollows || standing.GetComputes() && standing.GetTrainer() != nil && standing.Trainer.Step+2 == s.step
 	}
-	return auditor, sketch, scriptFollows
+}
+
+// scriptFollows reports whether an archive's script is about to have the step's state.
+func (s *stage) scriptFollows() bool {
+	for _, report := range s.archives.Heard(s.tickedAt, keepers.SilentAfter) {
+		if standing := keepers.StandingIn(report, s.index); standing.GetComputes() && standing.Trainer != nil && standing.Trainer.Step+2 == s.step {
+			return true
+		}
+	}
+	return false
 }
 
 // countVotes brings the tally up to date.
 func (s *stage) countVotes() {
+	s.hearAudits()
+	personOf := func(seat *seat) uint64 { return seat.person }
 	others := alarm.Others{
-		ToCome:     each(those(s.seats, (*seat).owesVote), func(seat *seat) uint64 { return seat.person }),
+		ToCome:     each(those(s.seats, (*seat).owesVote), personOf),
 		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
-	}
-	var scriptFollows bool
-	s.auditor, others.Archive, scriptFollows = s.audit()
-	if scriptFollows && s.auditor == 0 && len(others.ToCome) == 0 && s.needsSecondSketch() {
-		others.ToCome = []uint64{0}
+		Archive:    s.audit.sketch,
 	}
 	s.tally = s.ballot.Count(others)
+	if len(s.tally.Camps) > 0 && len(s.tally.Winner.GetVoters()) < 2 && s.audit.sketch == nil && s.has((*seat).mayYetVote) {
+		others.ToCome = slices.Concat(others.ToCome, each(those(s.seats, (*seat).mayYetVote), personOf))
+		s.tally = s.ballot.Count(others)
+	}
 	// To be the first to have replayed after a tie, or the last one left, does not make a replica right.
-	if lone := s.tally.Winner.GetVoters(); len(lone) == 1 && s.auditor == 0 && slices.ContainsFunc(s.parties(), func(p *pb.Volunteer) bool { return p.Id != lone[0].Id }) {
+	if lone := s.tally.Winner.GetVoters(); len(lone) == 1 && s.audit.sketch == nil && slices.ContainsFunc(s.parties(), func(p *pb.Volunteer) bool { return p.Id != lone[0].Id }) {
 		s.tally.Winner, s.tally.Tied = nil, true
+	}
+	// Nor do several keys on one computer outvote another computer.
+	if won := len(s.tally.Winner.GetVoters()); won > 0 && s.isProduction() && !s.isSeconded() && len(s.tally.Voters()) > won {
+		s.tally.Winner, s.tally.Tied, s.tally.Settled = nil, len(others.ToCome) == 0, len(others.ToCome) == 0
 	}
 	if s.tally.Winner != nil && s.awaitedArchive() != nil {
 		s.tally.Winner, s.tally.Tied = nil, true
@@ -169,6 +208,8 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 			// Wrong weights explain a wild gradient. So it must reload, and has earned no alarm.
 			seat.rejected, seat.drop = why, why
 			s.guard.LeaveOut(admission.Rejection{Seat: seat.index})
+		} else if why.GetReason() == pb.Drop_REASON_DIVERGED && seat.isOutFor(pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_CATCHING_UP) {
+			seat.rejected, seat.drop = why, why // so that the receipt tells it
 		}
 	}
 	return wait
@@ -177,7 +218,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 // verdictOn says why a member's hand-in cannot count beside the winners', or is nil.
 func (s *stage) verdictOn(seat *seat) *pb.Drop {
 	sketch := seat.sketch()
-	if sketch == nil && seat.Weight() == 0 && s.isPipelined() {
+	if sketch == nil && seat.Weight() == 0 {
 		sketch = s.ballot.Of(seat.id) // it had nothing to hand in
 	}
 	switch {
@@ -193,12 +234,6 @@ func (s *stage) verdictOn(seat *seat) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_DIVERGED, "its state is not the stage's (%v), so it reloads; if that recurs, check its training loop and its hardware",
 			drift.Between(sketch, s.tally.Winner.Sketch))
 	}
-}
-
-// hasDiverged reports whether a seat was refused for its state, or would be if it were a member.
-func (s *stage) hasDiverged(seat *seat) bool {
-	return seat.rejected.GetReason() == pb.Drop_REASON_DIVERGED ||
-		(!seat.isMember() && s.tally.Winner != nil && s.verdictOn(seat).GetReason() == pb.Drop_REASON_DIVERGED)
 }
 
 // awaitsSketch reports whether a member is unjudged: no state has a majority yet, or its hand-in is known only from an earlier
@@ -245,12 +280,13 @@ func (s *stage) noteSketches(receipt *pb.Receipt) {
 	t := s.tally
 	receipt.Sketch = t.Winner.GetSketch()
 	receipt.Sketched = len(t.Winner.GetVoters()) > 1 || (s.last.GetSketched() && (t.Winner != nil || receipt.Aborted != ""))
+	receipt.Seconded = s.isSeconded()
 	if receipt.Aborted == "" {
 		return
 	}
 	receipt.Tie = s.tie()
 	if t.Contradicted {
-		receipt.Tie = append(receipt.Tie, &pb.Volunteer{Id: s.auditor, Name: identity.ArchiveName})
+		receipt.Tie = append(receipt.Tie, &pb.Volunteer{Id: s.audit.id, Name: identity.ArchiveName})
 	} else if archive := s.awaitedArchive(); archive != nil {
 		receipt.Tie = append(receipt.Tie, archive)
 	}

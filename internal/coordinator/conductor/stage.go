@@ -77,7 +77,8 @@ type attempt struct {
 	round    *commit.Round
 	ballot   alarm.Ballot
 	tally    alarm.Tally // as last counted
-	auditor  uint64      // the archive whose sketch that went by, or 0
+	audit    audit
+	second   second
 	guard    *guard.Step
 	legacy   legacy
 	recorded recorded

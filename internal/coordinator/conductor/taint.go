@@ -1,15 +1,15 @@
 package conductor
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
-// A step is tainted if some replica did microbatches on wrong weights: see package crew.
+// warrant.Weigh says on which weights a step may rest. This file shows it the replicas, and keeps those from work that it would object to.
 
 // findingOn takes the state on which a replica would begin. Where no vote could outweigh it, nothing is gained by a wait.
 func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
@@ -22,9 +22,8 @@ func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
 		}
 		return alarm.BorneOut
 	}
-	_, archive, scriptFollows := s.audit()
-	switch finding := s.ballot.Find(id, shown.Sketch, archive); {
-	case scriptFollows && len(s.seats) > 1, finding == alarm.Outvoted:
+	switch finding := s.ballot.Find(id, shown.Sketch, s.audit.sketch); {
+	case s.scriptFollows() && len(s.seats) > 1, finding == alarm.Outvoted:
 		return finding
 	case finding == alarm.BorneOut || len(s.seats) < 3:
 		return alarm.BorneOut
@@ -32,35 +31,38 @@ func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
 	return alarm.Alone
 }
 
-// workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.
-func (s *stage) workedAstray(seat *seat) bool {
-	stint, mayShow := seat.stint(), seat.isActive() && !seat.Known()
-	return stint.Strayed(crew.State{After: s.step - 2, Sketch: s.last.GetSketch()}, nil) ||
-		(!mayShow && stint.Strayed(crew.State{After: s.step - 1, Sketch: s.tally.Winner.GetSketch()}, seat.sketch()))
+// weights are as of the last count, and list no replicas.
+func (s *stage) weights() warrant.Weights {
+	return warrant.Weights{Tally: s.tally, Before: s.last.GetSketch(), LacksSecond: s.isProduction() && !s.isSeconded()}
 }
 
-// whyTainted says why no stage of a pipeline may apply the step, or is empty. It does not matter why the replica is out.
+// allWeights go by the very latest votes.
+func (s *stage) allWeights() warrant.Weights {
+	s.countVotes()
+	weights := s.weights()
+	weights.Replicas = each(s.seats, (*seat).replica)
+	return weights
+}
+
+func (s *seat) replica() warrant.Replica {
+	stint, latest := s.stint(), s.stage.step-1
+	return warrant.Replica{
+		ID: s.id, Name: s.name, Vote: s.stage.ballot.Of(s.id), Counts: s.isMember() && s.Weight() > 0,
+		Passes: warrant.Passes{
+			OnLatest: stint.UsedAfter(latest), OnBefore: stint.UsedAfter(latest - 1), AreRevoked: s.revoked && stint.HasWorked,
+			MayBeOnVote: slices.ContainsFunc(s.stage.crews(), func(c *crew.Crew) bool { return c.MayHaveUsed(s.id, latest) }),
+			AreUnshown:  stint.NeverShowed() && s.sketch() == nil && !s.isExpected(),
+		},
+	}
+}
+
+// whyTainted says why no stage of a pipeline may apply the step, or is empty.
 func (s *stage) whyTainted() string {
-	for _, seat := range s.seats {
-		if s.hasSpoilt(seat) {
-			return fmt.Sprintf("%s did microbatches on other weights than its stage's, which spoils every stage's gradient: "+
-				"it reloads; if that recurs, check its training loop and its hardware", seat.name)
-		}
-		if s.workedUnchecked(seat) {
-			return fmt.Sprintf("%s did microbatches on weights that nobody could check: have its trainer send its sketch with `pipeline` too", seat.name)
-		}
+	if !s.isPipelined() {
+		return ""
+	}
+	if objection := warrant.Weigh(s.allWeights()); objection != nil && objection.IsFinal {
+		return objection.Why
 	}
 	return ""
-}
-
-// workedUnchecked reports whether a seat has shown no sketch of the state on which it did microbatches, where others have,
-// and no hand-in of it will. Once two replicas have agreed on one, its peer gives such a trainer no tasks.
-func (s *stage) workedUnchecked(seat *seat) bool {
-	return seat.stint().NeverShowed() && seat.sketch() == nil && !seat.isExpected() && s.tally.Winner != nil
-}
-
-// hasSpoilt is false of a replica that has gone wrong in the last update, and has computed only on the state before.
-func (s *stage) hasSpoilt(seat *seat) bool {
-	hasUsed := func(c *crew.Crew) bool { return c.MayHaveUsed(seat.id, s.step-1) }
-	return s.workedAstray(seat) || (s.hasDiverged(seat) && slices.ContainsFunc(s.crews(), hasUsed))
 }

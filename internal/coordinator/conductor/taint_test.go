@@ -67,3 +67,33 @@ func TestTwoThatDifferAreNotTiedWhileAThirdIsApplyingTheLastResult(t *testing.T)
 	s.finishStep()
 	s.checkWhole()
 }
+
+func TestALateReplicasVoteIsAwaitedBesideALoneWorker(t *testing.T) {
+	s := newSketchedScript(t)
+	s.peers[2].dead, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{}}
+	s.show(0, 1, 9)
+	for end := s.now.Add(scriptedDeadline); !s.started() && s.now.Before(end); {
+		s.play(paceEvery, waiting)
+	}
+	if s.play(scriptedDeadline/2, s.holding); s.outcome != nil {
+		t.Fatalf("before the vote, the verdict is %v", s.outcome)
+	}
+	s.peers[1].stand(1, 2)
+	s.play(scriptedHardEnd, s.holding)
+	s.checkTied()
+}
+
+func TestWeightsThatChangeAfterTheirStagesVerdictSpoilTheStep(t *testing.T) {
+	s := newPipelineScript(t, 3)
+	for seat := range s.peers {
+		s.show(seat, 0, 1)
+	}
+	if s.play(scriptedDeadline, s.holding); !s.hasMember(2) {
+		t.Fatalf("the verdict is %v", s.outcome)
+	}
+	s.outcome = nil
+	s.peers[2].hand.Sketch, s.peers[2].hand.Waits = sketchOf(2), true
+	if s.play(time.Second, s.holding); len(s.receipts) != 2 || s.receipts[1].Cause != "tainted" {
+		t.Errorf("the receipts are %v", s.receipts)
+	}
+}

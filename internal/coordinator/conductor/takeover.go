@@ -27,6 +27,7 @@ type legacy struct {
 	reachedAt  time.Time    // when this conductor first had a report from the stage
 	shown      *pb.Schedule // the newest that it has seen
 	shownAt    time.Time
+	hosts      map[uint64]*pb.Host // of those who had voted
 }
 
 // beginRecovery is for the step that is open at a takeover. A receipt may have to name a peer before it is heard.
@@ -71,7 +72,11 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 // inheritVotes counts what earlier conductors were shown. Those who showed it may never be heard again.
 func (s *stage) inheritVotes(m *pb.Membership) {
 	bound, _, _ := vector.ParseSet(m.SketchedSeats)
+	s.legacy.hosts = map[uint64]*pb.Host{}
 	for _, camp := range m.Camps {
+		for _, place := range camp.Places {
+			s.legacy.hosts[place.Id] = place.Host
+		}
 		for _, was := range camp.Voters {
 			seat := s.seatOf[was.Id]
 			s.ballot.Vote(was.Id, was.Ticket, was.Name, camp.Sketch, m == s.legacy.membership && seat != nil && bound.Has(seat.index))
@@ -139,6 +144,7 @@ func (s *stage) endRecovery(now time.Time, newest *allreduce.Schedule) {
 	if newest != nil {
 		s.adopt(now, newest)
 	}
+	s.seekSecond(now)
 	s.awaitMachines(now)
 	if at := s.firstHandIn(); !at.IsZero() && !s.started() && !s.isPipelined() {
 		s.round.ResumeClock(s.bornAt, commit.Clock{}, s.bornAt.Sub(at)) // the last conductor was lost before its first record

@@ -47,6 +47,7 @@ func (s *stage) findWhoIsThere(now time.Time, due bool) {
 	s.callGuests(now)
 	s.callAttendants(now)
 	s.hasRevoked = false
+	s.seekSecond(now)
 	wasWaiting := s.awaits != ""
 	s.awaitMachines(now)
 	if wasWaiting && s.awaits == "" && s.isPipelined() {

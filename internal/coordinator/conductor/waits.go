@@ -111,6 +111,6 @@ func (s *stage) whyUnseconded() string {
 
 // holdsMicrobatches reports whether a production pipeline begins no further step, so that the plan which helps can hold for it.
 func (s *stage) holdsMicrobatches() bool {
-	waits := s.awaits != "" && !s.isDecided()
+	waits := (s.awaits != "" || s.awaitsSecond()) && !s.isDecided()
 	return s.isProduction() && (waits || s.registrar.AwaitsSecond(s.index))
 }

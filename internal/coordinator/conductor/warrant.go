@@ -23,7 +23,7 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	})
 	evidence := warrant.Stage{
 		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
-		IsProduction: s.isProduction(),
+		IsProduction: s.isProduction(), Weights: s.allWeights(),
 	}
 	if evidence.WantsArchive() {
 		evidence.Archive = s.deposit(now, commitment)

@@ -24,6 +24,7 @@ type Stage struct {
 	BoundsNorms     bool
 	// IsProduction says that no step may rest on one disk.
 	IsProduction bool
+	Weights      Weights
 }
 
 // A Peer is what one machine has shown of the result.
@@ -49,7 +50,7 @@ type Objection struct {
 // A clause is one condition on a stage. It returns nil if that holds.
 type clause func(Stage) *Objection
 
-var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isOnTwoMachines, isUndisputed, isMeasuredByAnother}
+var clauses = []clause{nobodyIsRevoked, restsOnSoundWeights, hasQuorum, isOnEnoughDisks, isOnTwoMachines, isUndisputed, isMeasuredByAnother}
 
 // Check returns the stage's first objection. It may commit if that is nil.
 func Check(stage Stage) *Objection {

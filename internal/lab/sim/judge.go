@@ -84,6 +84,7 @@ type judge struct {
 	casebook
 	admissions
 	logbook
+	weighbook
 	endedIn map[stepKey]uint64 // the last epoch that has sent a receipt to the ledger
 
 	clocks          map[stepKey]*roundClock
@@ -125,7 +126,8 @@ func newJudge(w *world) judge {
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]float64{},
 		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
 		waitedUntil: map[uint64]time.Duration{}, deliveries: map[[2]uint64]delivery{}, wasWhole: map[stepKey]bool{},
-		casebook: casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
+		weighbook: weighbook{runs: map[tryKey][]run{}, witnesses: map[stepKey][]witness{}, sketchers: map[stepKey][]*machine{}, weighedIn: map[stepKey]uint64{}},
+		casebook:  casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
 	}
 }
 

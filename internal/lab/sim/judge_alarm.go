@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -15,26 +14,13 @@ import (
 type vote struct {
 	by uint64
 	model
-	// heardIn is the epoch whose conductor was shown its hand-in while the round was open, or 0.
-	heardIn uint64
 	shownAt time.Duration
 }
 
 func (j *judge) shown(p *peer, m model) {
 	key := stepKey{m.at.Stage, m.at.Step + 1}
-	if !slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == p.id && v.model == m && v.heardIn == 0 }) {
+	if !slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == p.id && v.model == m }) {
 		j.votes[key] = append(j.votes[key], vote{by: p.id, model: m, shownAt: j.w.now})
-	}
-}
-
-// noteWitness records that a conductor has been shown a hand-in.
-func (j *judge) noteWitness(from *peer, report *pb.Report) {
-	key := stepKey{report.Stage, report.Step}
-	o, isKnown := j.origins[handInKey{from.id, report.Step, allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}}]
-	isOver := j.endedIn[key] == report.Epoch
-	isNoted := slices.ContainsFunc(j.votes[key], func(v vote) bool { return v.by == from.id && v.heardIn == report.Epoch })
-	if isKnown && report.HandIn.Sketch != nil && !isOver && !isNoted {
-		j.votes[key] = append(j.votes[key], vote{from.id, o.model(), report.Epoch, j.w.now})
 	}
 }
 
@@ -114,24 +100,16 @@ func (j *judge) checkRounding(id uint64, r *pb.Receipt) {
 	}
 }
 
-// checkCounted takes the state on which a member's gradient was computed. A wrong one counts only if nobody has shown the true one.
+// checkCounted takes the state on which a member's gradient was computed.
 func (j *judge) checkCounted(id uint64, m model, r *pb.Receipt) {
 	w := j.w
 	if m.at.Stage != r.Stage || m.at.Step+1 != r.Step {
 		j.violate(rightState, "%s is counted in step %d of stage %d, with a gradient of stage %d after step %d", w.nameOf(id), r.Step, r.Stage, m.at.Stage, m.at.Step)
 	}
-	if j.looksTrue(m) || len(j.adopted[r.Stage]) > 0 {
-		return
-	}
-	if r.Step == 1 {
+	if r.Step == 1 && !j.looksTrue(m) {
 		j.violate(rightState, "%s is counted in step 1 of stage %d, with other first weights", w.nameOf(id), r.Stage)
 	}
-	for _, v := range j.votes[stepKey{r.Stage, r.Step}] {
-		if v.by != id && v.heardIn == r.Epoch && j.isSound(v.by, r) && !slices.Contains(w.revoked, v.by) {
-			j.violate(onlyAnAlarm, "step %d counts the wrong weights of %s, though %s showed the true ones", r.Step, w.nameOf(id), w.nameOf(v.by))
-		}
-	}
-	w.tally.Unopposed = 1
+	j.checkRun(run{id, m}, r)
 }
 
 // isReplaying reports whether a peer is left out because it was sent back to a checkpoint, in this step or one of the two before.

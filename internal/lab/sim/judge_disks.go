@@ -70,6 +70,7 @@ func (j *judge) checkWarrant(t *term, r *pb.Receipt) {
 	if t.epoch != j.w.ledger.epoch || r.Aborted != "" {
 		return
 	}
+	j.checkWeights(r)
 	fresh, stale, able, spare := 0, "", 0, ""
 	for _, m := range r.Members {
 		if slices.Contains(j.w.revoked, m.Id) {

@@ -56,9 +56,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	key := stepKey{report.Stage, report.Step}
 	j.checkHold(t, from, key)
 	showsHandIn := j.showsHandIn(t, from, report)
-	if showsHandIn {
-		j.noteWitness(from, report)
-	}
+	j.noteSketches(from, report)
 	if j.w.isPipelined() && j.isWhole(t, key) || !j.w.isPipelined() && showsHandIn {
 		if j.clocks[key] == nil {
 			j.clocks[key] = &roundClock{firstHeardAt: now}

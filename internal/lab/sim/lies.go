@@ -268,7 +268,11 @@ func (f *forger) claimFiles(s *pb.Standing) {
 	}
 }
 
-func (f *forger) claimLastStep(s *pb.Standing) { s.Trainer = proto.CloneOf(f.peer.advice.GetGoal()) }
+func (f *forger) claimLastStep(s *pb.Standing) {
+	if goal := f.peer.advice.GetGoal(); !proto.Equal(s.Trainer, goal) {
+		s.Trainer, s.Sketch = proto.CloneOf(goal), nil // its sketch is of another step
+	}
+}
 
 func (f *forger) claimSpan(s *pb.Standing) {
 	goal := f.peer.advice.GetGoal()

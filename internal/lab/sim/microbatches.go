@@ -197,6 +197,9 @@ func (t *trainer) compute(s *sitting, task station.Task) {
 			answer.Output = w.cargo(at, at.stage, true, drawn.in)
 			t.add(s, at, task)
 		}
+		if !answer.Refused && !answer.Lost && !answer.BadInput {
+			w.judge.ran(p, s, task)
+		}
 		s.asking.Answer(p.clock(), answer)
 	})
 }

@@ -80,6 +80,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	stateKept: {
 		{"only the last checkpoint is kept", []edit{
 			{inRegistrar + "custody.go", "regular == 2 {", "settled == 1 {"},
+			{inRegistrar + "custody.go", "(settled == 1 || regular < 2 && s.isHeld(0))", "false"},
 		}},
 		{"a live state is given up before the results are there", []edit{
 			{inReplica + "replay.go", "if reached < upTo {", "if reached < w.step {"},

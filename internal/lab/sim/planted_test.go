@@ -35,6 +35,7 @@ var alwaysPlanted = []string{
 	"only the last checkpoint is kept",
 	"a forger's sketch goes into the record",
 	"a production step commits to one disk",
+	"a production step commits on one computer's weights",
 	"a production run exports one machine's state",
 	"a peer keeps to its old plan",
 	"a stale hand-in is taken",
@@ -178,12 +179,14 @@ var plantedTrainingBugs = []plantedBug{
 	}},
 	{"a hand-in on other weights is counted", []edit{
 		{"../coordinator/conductor/sketches.go", "sketch != nil && alarm.Has(s.tally.Winner, seat.id):", "sketch != nil:"},
+		{"../coordinator/warrant/weights.go", "return r.Counts && !alarm.Has(t.Winner, r.ID)", "return false"},
 	}},
 	{"rounding counts as divergence", []edit{
 		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},
 	}},
 	{"a refused replica does not replay", []edit{
 		{"../checkpoint/replica/replay.go", "if receipt.GetStep() > l.excusedUpTo && refuses(", "if false && refuses("},
+		{"../checkpoint/replica/replay.go", "if (next.GetSeconded() ||", "if (false ||"},
 		{"../checkpoint/replica/replay.go", "case gap.Diverged():", "case false:"},
 		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false && isShared:"},
 	}},

@@ -14,6 +14,16 @@ func TestProductionSeeds(t *testing.T) {
 	}
 }
 
+// Those of every seventh seed send none.
+func TestProductionSeedsWithoutSketches(t *testing.T) {
+	t.Parallel()
+	for i := range uint64(*seeds / 15) {
+		if r := Run(7*(17+i), nil, States.InProduction()); r.Violation != nil {
+			t.Fatalf("seed %d fails %v", r.Seed, r.Violation)
+		}
+	}
+}
+
 func TestProductionSeedsWithoutStates(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, Averaging.InProduction(), *seeds/4)
@@ -34,6 +44,13 @@ var plantedProductionBugs = []plantedBug{
 	{"a production step commits to one disk", []edit{
 		{"../coordinator/warrant/copies.go", "const LeastDisks = 2", "const LeastDisks = 1"},
 	}},
+	{"a production step commits on one computer's weights", []edit{
+		{"../coordinator/conductor/seconds.go", "slices.ContainsFunc(origins, own.isApartFrom)", "isKnown"},
+	}},
+}
+
+// With sketches no step rests on one machine's state, so few checkpoints do.
+var plantedBugsWithoutSketches = []plantedBug{
 	{"a production run exports one machine's state", []edit{
 		{"../checkpoint/checkpoint.go", "len(by) < 2", "len(by) < 1"},
 	}},
@@ -45,4 +62,5 @@ var plantedProductionBugs = []plantedBug{
 func TestPlantedProductionBugs(t *testing.T) {
 	t.Parallel()
 	plantAll(t, plantedProductionBugs, States.InProduction(), "^TestProductionSeeds$", onTwoMachines)
+	plantAll(t, plantedBugsWithoutSketches, States.InProduction(), "^TestProductionSeedsWithoutSketches$", onTwoMachines)
 }

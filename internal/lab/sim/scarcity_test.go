@@ -50,9 +50,6 @@ func TestAStageThatFallsToOneTrainerAmidAStepSoonHasASecond(t *testing.T) {
 	for name, lose := range losses {
 		for variant := range 4 {
 			hasArchive, overlaps := variant&1 > 0, variant&2 > 0
-			if name != "dies" && !overlaps { // the stage goes on, with the peer's disk
-				continue
-			}
 			t.Run(fmt.Sprintf("one %s, archive %v, overlap %v", name, hasArchive, overlaps), func(t *testing.T) {
 				t.Parallel()
 				w := scarce(t, 2, 5, hasArchive, overlaps)

@@ -27,6 +27,7 @@ func (t *trainer) word(m model) replica.Trainer {
 	said := replica.Trainer{At: m.at, Start: m.start, Last: t.isLast}
 	if m.at != nil {
 		said.Sketch = t.sketch(m)
+		t.peer.w.judge.sketched(t.peer, m)
 	}
 	return said
 }

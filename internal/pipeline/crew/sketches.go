@@ -157,10 +157,12 @@ func (s *Stint) NeverShowed() bool {
 	return s.HasWorked && s.isUnshown && s.shown.Sketch == nil && s.used == nil
 }
 
-// Strayed reports whether it has worked on a state that is neither the right one, nor that of its hand-in. Either sketch may be nil.
-func (s *Stint) Strayed(right State, handedIn *pb.Sketch) bool {
-	isThird := func(state State) bool {
-		return state.After == right.After && !state.isLike(right) && !areAlike(state.Sketch, handedIn)
+// UsedAfter lists the states after some step on which it may have worked.
+func (s *Stint) UsedAfter(step uint64) (sketches []*pb.Sketch) {
+	for _, state := range s.used {
+		if s.HasWorked && state.After == step {
+			sketches = append(sketches, state.Sketch)
+		}
 	}
-	return s.HasWorked && right.Sketch != nil && slices.ContainsFunc(s.used, isThird)
+	return sketches
 }

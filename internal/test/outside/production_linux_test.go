@@ -46,14 +46,15 @@ func (s *swarm) trainLater(l *learner) (awaitCommit func(others ...*learner)) {
 
 func TestAStageOfOneWaitsWhileItsArchiveIsStoppedAndLosesNothingWithItsDisk(t *testing.T) {
 	s := newProduction(t)
-	archive, ada := s.startArchive("0"), s.enlist("ada", 2)
-	s.awaitStatus("has a copy of")
+	archive := s.startArchive("0", scriptWith(0)...)
+	s.awaitStatus("up to date, at step 0")
+	ada := s.enlist("ada", 2)
 	s.train(3, ada)
 	archive.signal(syscall.SIGTERM)
 	<-archive.exited
 	s.awaitStatus("Stage 0 waits before step 4, as a production run keeps each step on two disks, and the stage has no second: add a volunteer, or start an archive")
 	awaitCommit := s.trainLater(ada)
-	s.startArchive("0")
+	s.startArchive("0", scriptWith(0)...)
 	awaitCommit()
 	killAll(ada.process)
 	testkit.Check(t, os.RemoveAll(filepath.Join(s.dir, "ada")))
@@ -76,16 +77,48 @@ func TestANewcomerGivesAStageItsSecondDiskAndItsExport(t *testing.T) {
 }
 
 // The archive only stores, so it is a second disk and no second computation.
-func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T) {
+func TestALoneMemberWaitsForASecondComputer(t *testing.T) {
 	s := newProduction(t)
+	s.startArchive("0")
+	ada := s.enlist("ada", 1)
+	s.awaitStatus("has a copy of")
+	awaitCommit := s.trainLater(ada)
+	s.awaitStatus("Stage 0 waits before step 1, as a production run trains only on weights that two computers agree on")
+	ben := s.enlist("ben", 3)
+	awaitCommit(ben)
+	s.train(2, ada, ben)
+	s.wantTrue(ada, ben)
+}
+
+func TestALoneMemberWithoutSketchesHasItsStateNeitherExportedNorGivenToANewcomer(t *testing.T) {
+	s := newProduction(t)
+	s.startArchive("0")
+	eve := s.enlist("eve", 1)
+	eve.drift, eve.isUnsketched = 0.5, true
+	s.awaitStatus("has a copy of")
+	s.train(130, eve) // a trial believes her after 112
+	s.finish(eve)
+	s.awaitStatus("Its trainers send no sketches")
+	testkit.Eventually(t, "her file in the archive", func() bool { return s.archived("checkpoints/stage-0-step-130") != nil })
+	s.wantRefusal("a production run needs two", "export", "--dir=archive", "model")
+	killAll(eve.process)
+	if ben := s.wantNewcomerTrue("ben"); slices.Max(append(ben.loaded, 0)) > 0 {
+		t.Errorf("a newcomer is given the states of steps %v", ben.loaded)
+	}
+}
+
+// She has made her steps while the run was a trial.
+func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--trial", "--coordinators=1")
 	s.startArchive("0")
 	eve := s.enlist("eve", 1)
 	eve.drift = 0.5
 	s.awaitStatus("has a copy of")
-	s.train(130, eve) // a trial believes her after 112
+	s.train(40, eve)
+	s.say("set", "--dir=run", "--production", "--coordinators=1", "--code-key=code-key")
 	s.finish(eve)
-	s.awaitStatus("Only one machine has computed stage 0's checkpoint of step 130")
-	testkit.Eventually(t, "her file in the archive", func() bool { return s.archived("checkpoints/stage-0-step-130") != nil })
+	s.awaitStatus("Only one machine has computed stage 0's checkpoint of step 40")
+	testkit.Eventually(t, "her file in the archive", func() bool { return s.archived("checkpoints/stage-0-step-40") != nil })
 	s.wantRefusal("a production run needs two", "export", "--dir=archive", "model")
 	s.wantRefusal("a production run needs two", "export", "--dir=archive", "model", "--offline")
 	killAll(eve.process)
@@ -97,10 +130,10 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 	s.awaitStatus("found that step 2 was computed on wrong weights")
 	s.awaitStatus("An export needs your word")
 	testkit.Eventually(t, "their file in the archive", func() bool {
-		return s.command("export", "--dir=archive", "--step=130", t.TempDir()).Run() == nil
+		return s.command("export", "--dir=archive", "--step=40", t.TempDir()).Run() == nil
 	})
 	s.wantRefusal("wrong weights", "export", "--dir=archive", "model")
-	if printed := s.wantExport(s.step, "--step=130"); !strings.Contains(printed, "computed on wrong weights") {
+	if printed := s.wantExport(s.step, "--step=40"); !strings.Contains(printed, "computed on wrong weights") {
 		t.Errorf("export says only: %s", printed)
 	}
 	s.say("rewind", "--dir=run", "--to=1", "--yes")
