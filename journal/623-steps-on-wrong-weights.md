@@ -1,5 +1,7 @@
 # Steps that were computed on wrong weights
 
+A production step now [needs two computers](1010-two-computers-bear-the-weights-out.md), which gives up the first assumption below. The rest holds for steps that were made in a trial, or by an earlier release.
+
 **Problem.** A production stage may have one machine that computes, beside an archive that only stores. If that one gets an update wrong, twice alike, its later gradients are of wrong weights.
 The next two machines computed the right state from those gradients, and the run went on without a word. [Storms showed 56 such steps](bugs/a-lone-replicas-gradients-wait-for-no-sketch.md).
 

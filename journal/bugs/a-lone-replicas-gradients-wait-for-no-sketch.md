@@ -1,6 +1,6 @@
 # A lone replica's gradients count for 400 steps before a second machine checks its weights
 
-**Fixed**, as far as can be. WRONG
+**Fixed.** WRONG
 
 **Found by** [reading](../603-attacking-the-arguments.md#a-lone-replica).
 
@@ -8,8 +8,12 @@
 
 [Storms](../601-the-storms-of-protocol-10.md) then showed it on real processes, for 56 steps. In `state-noise` 60153, one step counted even beside the archive's script, as no step waited for that.
 
-**Fix.** In production, a lone member's step now waits until its deadline for a script that is one result behind. Four storms then made a lone member err 13 times, and no gradient of wrong weights counted.
+A model testing the ready trainer from outside then had 140 such steps published.
 
-Otherwise [the replay finds such steps, and the run pauses](../623-steps-on-wrong-weights.md). That page shows why they cannot be kept from committing.
+**Cause.** A step could commit on one machine's sketch. A first fix only waited until the deadline for a script that was one result behind, and [had the replay find the rest](../623-steps-on-wrong-weights.md).
 
-**Test.** `TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp`, and those of that page.
+**Fix.** In production [two computers must agree on a step's weights](../1010-two-computers-bear-the-weights-out.md).
+
+**Tests.** `TestALoneMemberWaitsForASecondComputer`, `TestALoneMembersStepWaitsInProductionForAScriptThatKeepsUp` and `TestReplicasOnOneComputerNeitherSecondEachOtherNorOutvoteAnother`.
+
+**Cost.** A stage's only volunteer waits for a second, or for the archive's script.
