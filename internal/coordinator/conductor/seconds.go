@@ -77,6 +77,9 @@ func (s *stage) whyUnconfirmed(now time.Time) string {
 	if since := s.second.lackedSince; since.IsZero() || now.Sub(since) < commit.SilentAfter || controls.Halts(s.plan) {
 		return ""
 	}
+	if !s.has(func(seat *seat) bool { return seat.isThere(now) && !seat.last.GetStanding().GetFinishing() }) {
+		return "" // nobody wants the step, as at the run's end
+	}
 	cure := "add a volunteer, or run the script in the archive"
 	isBehind := func(seat *seat) bool {
 		return seat.isThere(now) && seat.last.GetHasTrainer() && !seat.rests() && !seat.showsSketch() && s.ballot.Of(seat.id) == nil

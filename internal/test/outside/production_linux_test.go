@@ -128,7 +128,7 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 	}
 	s.finish(ben, cyd)
 	s.awaitStatus("found that step 2 was computed on wrong weights")
-	s.awaitStatus("An export needs your word")
+	s.awaitStatus("`export` refuses without a --step")
 	testkit.Eventually(t, "their file in the archive", func() bool {
 		return s.command("export", "--dir=archive", "--step=40", t.TempDir()).Run() == nil
 	})
