@@ -128,10 +128,12 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 	}
 	s.finish(ben, cyd)
 	s.awaitStatus("found that step 2 was computed on wrong weights")
-	s.awaitStatus("`export` refuses without a --step")
 	testkit.Eventually(t, "their file in the archive", func() bool {
 		return s.command("export", "--dir=archive", "--step=40", t.TempDir()).Run() == nil
 	})
+	if s.statusHas("An export would be") {
+		t.Error("status promises an export")
+	}
 	s.wantRefusal("wrong weights", "export", "--dir=archive", "model")
 	if printed := s.wantExport(s.step, "--step=40"); !strings.Contains(printed, "computed on wrong weights") {
 		t.Errorf("export says only: %s", printed)
