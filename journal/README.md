@@ -368,3 +368,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The races on real lines](960-the-races-on-real-lines.md)
 - [What the races found](961-what-the-races-found.md)
 - [Why the conductor stays large](925-why-the-conductor-stays-large.md)
+- [Two computers bear the weights out](1010-two-computers-bear-the-weights-out.md)

@@ -205,6 +205,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 - [A bent trainer worked if a new leader heard it first](a-new-leaders-first-voter-works.md)
 - [A probe left a module's cache half filled](a-probe-leaves-a-cache-half-filled.md)
 - [The pause for wrong weights named too late a step](a-pause-names-too-late-a-step.md)
+- [Wrong weights counted if the sound replica was late, or had died](a-late-replica-lets-wrong-weights-count.md)
+- [Passes that were repeated for another stage's repair were never judged](passes-for-a-repair-are-not-judged.md)
+- [A revoked worker's passes counted in the other stages](a-revoked-workers-passes-count.md)
 - [A lone replica's gradients count for 400 steps before a second machine checks its weights](a-lone-replicas-gradients-wait-for-no-sketch.md)
 - [A lone first step blunts the rule for absurd gradients](a-lone-first-step-blunts-the-absurd-rule.md)
 - [Just after the upgrade of a disputed run, `export` trusts a wrong step](an-upgraded-dispute-is-exported.md)

@@ -106,7 +106,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - The archive has a checkpoint for the last backup. Without one, two trainers must bring their own weights of the ledger's last step. Or start a new run from what was set aside.
   A trainer that sends no state must be put on the right weights by hand, and name their history.
 - One that cannot recompute, as a result is lost, trains no more. Run `sw rollback`, or keep one side's weights: revoke the other, and run `sw rollback --accept`.
-- In production the run pauses if two machines replay a lone member's steps, and find that it computed them on wrong weights. `status` names the step to go back to. `sw resume` alone keeps them.
+- In production the run pauses if two machines replay the steps that a lone member made in a trial, and find that it computed them on wrong weights. `status` names the step to go back to. `sw resume` alone keeps them.
 - If the archive's script still contradicts the volunteers after a replay, the run pauses. `status` names the last step that both sides bore out, and no archive exports a later one unless you give its `--step`.
 
 ## Volunteering
@@ -351,6 +351,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - A trainer that is beyond it from a checkpoint or from most others is dropped as `diverged`, and replays. So is one that differs at all after 16 equal steps. Beyond an eighth of it, one replays without missing a step.
   With no majority, the step aborts as a `tie`, and all replay. An archive that runs the script outweighs the rest, if any is like it. If none is, steps abort until it has replayed too.
   An `average` on a state that has come into doubt meanwhile is refused as `stale`. Send a sketch with each `catch_up` too, or a replay can miss steps that a stage's only member made on wrong weights.
+- To revoke a worker of a pipeline's open step aborts that step. In a trial, a step on which no two replicas agree waits until its deadline for a member that is still applying the last result.
 - In a pipeline a trainer gets no task until another replica bears its sketch out, if its stage has three. If a diverged one did microbatches all the same, the step aborts in every stage. A trainer that finds its own state changed amid them sends `pipeline` again, with `"idle": true` and a sketch that differs, before it closes the first request.
 - A trainer with no state sends the last receipt's with `average`, or `"none"` if its values rest on no earlier average. In a stage that has rolled back, it is dropped as `bad_input`.
 

@@ -142,7 +142,7 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P54. What one machine has computed permits no deletion: never in production, and in a trial until 96 steps. After 384 steps or 8 GiB with none settled, a production run waits. [checkpoints: What a checkpoint rests on]
 - P55. Only bytes that a checkpoint names are loaded or exported, except a volunteer's own saves at restart. [checkpoints: invariant 7]
 - P56. Three custodians, replaced after a death, keep the last two settled checkpoints and every result since the older. [checkpoints: invariant 8]
-- P57. With sketches and a sound replica, no gradient from wrong weights counts, an unlike replica replays, and neither side wins a tie. [promises: Under all four; checkpoints: invariant 9]
+- P57. With sketches and a sound replica, no gradient from wrong weights counts, an unlike replica replays, and neither side wins a tie. In production two computers agree on the weights of every step. [promises: Under all four; checkpoints: invariant 9]
 - P58. Only the organiser gives committed steps up, and their files are set aside, never deleted or served. [checkpoints: invariant 10; promises: Under all four]
 - P59. Every 16th step (4th to 256th, by size) has a checkpoint, as does the last before a pause or end. [checkpoints]
 - P60. A volunteer deletes or leaves only once it sees a synced way to the same step or a later one, or else says to keep its folder. [checkpoints: When a copy may go]
