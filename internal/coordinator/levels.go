@@ -22,7 +22,7 @@ func (c *Coordinator) checkOwnLevel(ctx context.Context) error {
 	}
 	if level := controls.Level(latest); level < wire.Spoken.Oldest {
 		return fmt.Errorf("the run speaks protocol %d, and this release nothing before %d: go through the release between, "+
-			"until `swarmweave status` names nobody who lags", level, wire.Spoken.Oldest)
+			"until `swarmweave status` no longer speaks of the protocol", level, wire.Spoken.Oldest)
 	}
 	c.noteControls(latest) // before any peer is let in
 	return controls.CheckLevel(latest, wire.Spoken.Newest)

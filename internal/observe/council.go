@@ -34,10 +34,15 @@ func fillsIn(seconds float64) string {
 	return "will be full in " + Duration(seconds) + " at its present pace: free some space"
 }
 
-// WithLaggards names the machines that do not speak the protocol's next level.
+// WithLaggards names the machines that do not speak the protocol's next level. That is 0 if no machine does.
 func (h Health) WithLaggards(next int, names []string) Health {
 	const mostShown = 5
+	if next == 0 {
+		return h
+	}
 	if len(names) == 0 {
+		h.Concerns = append(slices.Clip(h.Concerns), fmt.Sprintf("The run has yet to go on to protocol %d, so install no later release. It does once "+
+			"all coordinators and archives are connected, and nine in ten of each stage: `swarmweave revoke` an archive that is gone.", next))
 		return h
 	}
 	shown := Printable(strings.Join(names[:min(len(names), mostShown)], ", "))
