@@ -111,12 +111,13 @@ func (p *Peer) watchDisk(ctx context.Context) {
 }
 
 // scrubStates reads a volunteer's states back, and lets go of those that fail, so that they count as no copy.
+// One whose last chunk has only just come still has its checksums, and is read back when it is sealed.
 func (p *Peer) scrubStates() {
 	p.mu.Lock()
 	copies := p.member.Copies()
 	p.mu.Unlock()
 	for _, result := range copies {
-		if file, ok := result.File.(*checkpointstore.File); ok && p.working.Err() == nil && !file.ReadsBack() {
+		if file, ok := result.File.(*checkpointstore.File); ok && p.working.Err() == nil && !file.IsUnsealed() && !file.ReadsBack() {
 			p.mu.Lock()
 			result.Forget(0)
 			p.mu.Unlock()

@@ -12,7 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
@@ -72,6 +75,38 @@ func TestAStateThatRotsUnreadStopsCountingAsACopy(t *testing.T) {
 	testkit.Check(t, os.WriteFile(path, []byte("the only c0py"), 0o600))
 	if p.scrubStates(); p.offersAState() {
 		t.Error("a rotten state is still reported")
+	}
+}
+
+func TestAScrubLeavesAFetchedStateAloneUntilItIsSealed(t *testing.T) {
+	p, _ := peerWithAState(t)
+	saved := p.state.store.Files()[0]
+	defer saved.Close()
+	contents, chunk := saved.Inspect(), make([]byte, saved.Layout.Size(0))
+	testkit.Must(saved.ReadAt(chunk, 0))
+	fetched := testkit.Must(checkpointstore.Store{Dir: t.TempDir()}.Create(saved.Snapshot))
+	defer fetched.Close()
+	testkit.Must(fetched.WriteAt(chunk, 0))
+	p.member.AddCopy(1, contents.Fingerprint.Digest(), fetched, fetched.Layout, contents.Fingerprint, contents.Chunks)
+	if p.scrubStates(); len(p.member.Copies()) != 1 {
+		t.Error("it has lost a chunk")
+	}
+}
+
+func TestATrainerIsGivenNoStateThatHasGrown(t *testing.T) {
+	p, path := peerWithAState(t)
+	file := p.state.store.Files()[0]
+	p.examine(t.Context(), file, false, p.state.restore)
+	result, c := p.member.Copies()[0], &call{Peer: p}
+	c.Checks = true
+	deliver := func() string {
+		return testkit.Must(c.deliverState(path, replica.Leg{File: &shelf.Item{Snapshot: file.Snapshot}, Result: result}, result.Reading()))
+	}
+	if deliver() != path {
+		t.Fatal("a sound state is not given")
+	}
+	if testkit.Check(t, os.Truncate(path, int64(file.Snapshot.SizeBytes)+4)); deliver() != "" {
+		t.Error("it is given with four bytes too many")
 	}
 }
 

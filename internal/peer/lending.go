@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
@@ -47,6 +48,9 @@ func (c *call) deliverState(path string, leg replica.Leg, reading member.Reading
 	if c.Checks {
 		var damaged []int
 		c.sum, damaged = reading.Sum()
+		if info, err := os.Stat(path); err == nil && len(damaged) == 0 && info.Size() != int64(leg.File.SizeBytes) {
+			damaged = []int{0} // the trainer reads to the end. Whole again, the file is sealed anew.
+		}
 		if !c.passes(leg.Result, damaged) {
 			return "", nil
 		}

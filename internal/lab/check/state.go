@@ -39,7 +39,8 @@ func (r *run) checkStates(events []history.Event) {
 		right[position{round.stage, round.step}] = state
 	}
 	for _, e := range events {
-		if state, known := right[position{e.Stage, e.Step}]; e.Kind == history.Loaded && known && e.State != state {
+		state, known := right[position{e.Stage, e.Step}]
+		if e.Kind == history.Loaded && (e.State == history.Damaged || (known && e.State != state)) {
 			r.violate(WrongState, "%s was given other bytes than stage %d has after step %d", e.Name, e.Stage, e.Step)
 		}
 	}

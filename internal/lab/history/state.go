@@ -52,8 +52,8 @@ func (s State) write(to io.Writer, stateMB float64) (err error) {
 	return err
 }
 
-// ReadState loads a saved state, and checks every byte by a hash.
-func ReadState(path string, stateMB float64) (State, error) {
+// ReadState loads a saved state, and checks every byte by a hash. It shows them to any further writers.
+func ReadState(path string, stateMB float64, also ...io.Writer) (State, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Damaged, err
@@ -62,7 +62,7 @@ func ReadState(path string, stateMB float64) (State, error) {
 	var head [stateHeadBytes]byte
 	_, _ = file.ReadAt(head[:], 0) // the hashes of a shorter file differ
 	s, found, want := State(binary.LittleEndian.Uint64(head[:])), xxhash.New(), xxhash.New()
-	if _, err := io.Copy(found, file); err != nil || s.write(want, stateMB) != nil || found.Sum64() != want.Sum64() {
+	if _, err := io.Copy(io.MultiWriter(append(also, found)...), file); err != nil || s.write(want, stateMB) != nil || found.Sum64() != want.Sum64() {
 		return Damaged, err
 	}
 	return s, nil

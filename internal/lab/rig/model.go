@@ -11,6 +11,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -137,13 +138,28 @@ func (t *trainee) load(reply trainer.Reply) {
 	state := history.FirstState(t.rig.Scenario.Seed, given.Stage)
 	if given.Path != "" {
 		var err error
-		if state, err = history.ReadState(given.Path, t.rig.Scenario.Work.StateMB); err != nil {
+		if state, err = readGiven(given, t.rig.Scenario.Work.StateMB); err != nil {
 			return // a newer one has replaced it
 		}
+	}
+	if state == history.Damaged { // As a real trainer does, it refuses the file and asks again. The judge holds it against the peer.
+		t.rig.tell(history.Event{Kind: history.Loaded, Name: t.peer.Name, ID: t.status.Load().ID, Stage: given.Stage, Step: given.Step, State: state})
+		wait.For(t.ctx, retryInterval)
+		return
 	}
 	t.model.at, t.model.state = &trainer.State{Stage: given.Stage, Step: given.Step}, state
 	t.model.first, t.model.diverged = reply.History, false
 	t.rig.tell(t.stateEvent(history.Loaded))
+}
+
+// readGiven takes a file for damaged unless it has its reply's sum.
+func readGiven(given *trainer.State, stateMB float64) (history.State, error) {
+	var read vector.Summer
+	state, err := history.ReadState(given.Path, stateMB, &read)
+	if fmt.Sprintf("%016x", read.Sum()) != given.Sum {
+		state = history.Damaged
+	}
+	return state, err
 }
 
 // replay records a missed step as the answer to a result request, so that it is checked as one.

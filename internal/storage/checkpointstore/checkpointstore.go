@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -66,6 +67,9 @@ type File struct {
 	path     string
 	unopened error
 	aside    bool
+
+	sealing  sync.Mutex
+	isSealed bool // so it has no checksums, and nothing may be written behind its end
 }
 
 // Contents are the chunks that a file was found to have.
@@ -250,10 +254,15 @@ func (f *File) ReadAt(b []byte, offset int64) (int, error) {
 	return len(b), err
 }
 
-// WriteAt writes one chunk of an unsealed file.
+// WriteAt writes one chunk, and until the file is sealed its checksum too.
 func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 	if _, err := f.File.WriteAt(chunk[:min(int64(len(chunk)), f.size()-offset)], offset); err != nil {
 		return 0, err
+	}
+	f.sealing.Lock()
+	defer f.sealing.Unlock()
+	if f.isSealed {
+		return len(chunk), nil
 	}
 	index := int64(f.Layout.ChunkAt(offset))
 	_, err := f.File.WriteAt(binary.LittleEndian.AppendUint32(nil, vector.Checksum(chunk)), f.size()+checksumBytes*index)
@@ -262,7 +271,14 @@ func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 
 // Seal makes a whole file the snapshot and no more, and returns once it would survive a loss of power.
 func (f *File) Seal() error {
+	f.noteSealed()
 	return errors.Join(f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
+}
+
+func (f *File) noteSealed() {
+	f.sealing.Lock()
+	defer f.sealing.Unlock()
+	f.isSealed = true
 }
 
 // Keep seals a file that has been fetched, and reads it back, as its last holder may go on the strength of it.
@@ -294,7 +310,7 @@ func (f *File) Inspect() Contents {
 	c.Sealed = !c.Empty && info.Size() != f.unsealedSize()
 	if !c.Sealed {
 		c.Err = f.readWritten(&c)
-	} else if info.Size() >= f.size() { // Seal cuts off what a fault has added
+	} else if f.noteSealed(); info.Size() >= f.size() { // Seal cuts off what a fault has added
 		c.Fingerprint, c.Err = vector.Scan(f, f.Layout, func(int, []byte) error { return nil })
 		if c.Err == nil {
 			c.Chunks.AddRange(0, f.Layout.Chunks())
@@ -425,8 +441,7 @@ func (f *File) Reopen() (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	again := *f
-	again.File, again.aside = file, false
+	again := &File{File: file, Snapshot: f.Snapshot, Layout: f.Layout, Origin: f.Origin, Sketch: f.Sketch, store: f.store, path: f.path, unopened: f.unopened}
 	if err = again.prepare(); err == nil {
 		_, err = again.fill(io.NewSectionReader(f.File, 0, f.size()))
 	}
@@ -434,7 +449,7 @@ func (f *File) Reopen() (*File, error) {
 		again.Remove()
 		return nil, err
 	}
-	return &again, nil
+	return again, nil
 }
 
 // SetAside closes the file and moves it to a folder from which nothing is removed. It returns where the file now is.

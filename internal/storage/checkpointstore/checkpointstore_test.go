@@ -148,3 +148,20 @@ func TestAResultWithExactValuesIsFetchedInItsOwnChunksAcrossARestart(t *testing.
 		t.Errorf("%s does not read back: %v", found.Name(), err)
 	}
 }
+
+func TestAChunkThatIsWrittenAgainLengthensNoSealedFile(t *testing.T) {
+	holder, data := save(t, checkpointstore.Store{Dir: t.TempDir()})
+	v := checkpointstore.Store{Dir: t.TempDir()}
+	fetched, err := v.Create(holder.Snapshot)
+	check(t, err)
+	defer fetched.Close()
+	_, err = fetched.File.WriteAt(data, 0)
+	check(t, errors.Join(err, fetched.Seal()))
+	reopened, _ := reopen(t, v)
+	for _, file := range []*checkpointstore.File{fetched, reopened} {
+		_, err := file.WriteAt(data[:file.Layout.Size(0)], 0)
+		if check(t, err); !file.ReadsBack() {
+			t.Fatal("it no longer reads back")
+		}
+	}
+}
