@@ -240,3 +240,22 @@ def test_two_optimizers_of_one_weight_are_declined():
     model, optimizers, _ = build()
     with pytest.raises(swarmweave.Error, match="weights of its own"):
         recipe.describe(Part(model, [optimizers[0], torch.optim.AdamW(model.parameters())]), 0)
+
+
+@pytest.mark.parametrize(
+    ("schedule", "settings"), [("polynomial", {"lr_end": 2e-3}), ("cosine_with_min_lr", {"min_lr": 2e-3})]
+)
+def test_a_schedule_with_a_least_rate_measures_that_against_the_first_optimizers(schedule, settings):
+    joined = Joined(*optimizers_of(copy.deepcopy(FIRST)))
+    scheduler = transformers.get_scheduler(schedule, joined, 0, 4, scheduler_specific_kwargs=settings)
+    for _ in range(4):
+        joined.step()
+        scheduler.step()
+    assert [group["lr"] for group in joined.param_groups] == pytest.approx([2e-3, 1e-3])
+
+
+def test_one_cycle_takes_optimizers_that_all_have_a_momentum_of_one_kind():
+    matrix, *others = (model := copy.deepcopy(FIRST)).parameters()
+    torch.optim.lr_scheduler.OneCycleLR(Joined(torch.optim.Adam([matrix]), torch.optim.AdamW(others)), 0.1, 10)
+    with pytest.raises(ValueError, match="cycle_momentum"):
+        torch.optim.lr_scheduler.OneCycleLR(Joined(*optimizers_of(model)), 0.1, 10)

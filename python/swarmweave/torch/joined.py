@@ -30,7 +30,10 @@ class Joined(Optimizer):
         if not optimizers or not all(isinstance(each, Optimizer) for each in optimizers):
             raise Error("give an optimizer, or a list of optimizers that each have weights of their own")
         self.members: list[Optimizer] = [member for each in optimizers for member in members(each)]
-        self.defaults, self.state = {}, _States(self.members)  # type: ignore[assignment]
+        self.state = _States(self.members)  # type: ignore[assignment]
+        # A scheduler takes these for settings that every group has, and measures a least rate against the first.
+        first, *others = (member.defaults for member in self.members)
+        self.defaults = {name: value for name, value in first.items() if all(name in other for other in others)}
 
     @property
     def param_groups(self) -> list[dict[str, Any]]:  # type: ignore[override]
