@@ -129,6 +129,16 @@ def test_a_model_that_needs_more_than_hidden_states_is_refused():
         causal_lm.cut(model, 0, 2)
 
 
+def test_so_is_one_whose_balancing_term_is_lost_in_the_rounding_but_not_one_that_only_reports_it():
+    def mixtral(share):
+        return make("mixtral", **LLAMA, num_local_experts=4, output_router_logits=True, router_aux_loss_coef=share)
+
+    for share in 1e-5, 1e-12:
+        with pytest.raises(Error, match="its loss needs more"):
+            causal_lm.cut(mixtral(share), 0, 2)
+    causal_lm.cut(mixtral(0.0), 0, 2)
+
+
 def test_a_model_that_rescales_its_weights_is_refused_unless_it_is_told_not_to():
     def rwkv(**settings):
         config = AutoConfig.for_model("rwkv", vocab_size=32, hidden_size=16, num_hidden_layers=4, **settings)

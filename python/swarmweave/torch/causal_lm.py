@@ -100,11 +100,21 @@ class _Anatomy:
         hooks.append(self.layers[-1].register_forward_hook(note_layer))
         with evaluating(self.model):
             sample, versions = self.sample(), [p._version for p in self.model.parameters()]
-            self.sample_loss = self.model(**sample, labels=sample["input_ids"], use_cache=False).loss
+            output = self.model(**sample, labels=sample["input_ids"], use_cache=False)
+            self.sample_loss = output.loss
             self.writes_weights = versions != [p._version for p in self.model.parameters()]
         for hook in hooks:
             hook.remove()
         self.start |= _ids(self.model) - stacked - self.end  # some stage must keep those that were not used
+        terms = [term for name, term in vars(output).items() if name.endswith("_loss") and term is not None]
+        self.has_another_term = bool(terms) and self._loss_without_labels() != 0
+
+    def _loss_without_labels(self) -> float:
+        """A balancing term may be lost in the rounding of the whole loss, and yet be its routers' only gradient."""
+        sample = self.sample()
+        unlabelled = {"labels": torch.full_like(sample["input_ids"], IGNORED), "num_items_in_batch": 1}
+        with evaluating(self.model):
+            return float(self.model(**sample, **unlabelled, use_cache=False).loss)
 
     def costs(self, ring: bool) -> tuple[int, ...]:
         """Counts the weights by which each token is multiplied in the start, each layer and the end."""
@@ -259,7 +269,8 @@ def _check(anatomy: _Anatomy, parts: list[_Stage]) -> None:
                 flowing = parts[0].end(flowing)
     except Exception as error:
         raise Error(refusal % f"that fails ({error!r})") from error
-    if not torch.isclose(loss(flowing, sample["input_ids"])[0], anatomy.sample_loss.float(), rtol=1e-5):
+    own = loss(flowing, sample["input_ids"])[0]
+    if anatomy.has_another_term or not torch.isclose(own, anatomy.sample_loss.float(), rtol=1e-5):
         raise Error(refusal % "its loss needs more than the hidden states that each hands to the next")
 
 
