@@ -225,12 +225,17 @@ def test_and_has_them_in_its_own_model_to_evaluate_with(swarm_of, together):
     assert idler.part.module[0].num_batches_tracked == 30
 
 
+def all_moved_by(change):
+    """What a layer of 256 channels sends."""
+    return torch.tensor([1.0] + [change] * 512)
+
+
 @pytest.mark.parametrize("lie", [-1e9, 3.9])
 def test_a_liar_moves_no_statistics_that_a_peer_computes_with(swarm_of, together, lie):
     _, *peers = swarm_of(None, "ada", "ben", "eve")
     models = [wide_normed().eval() for _ in peers]  # so they are frozen
     worker, idler, liar = optimizers = together(wrap, peers, models)
-    liar.part.estimates[0].to_average = lambda: torch.full([5 * 128], lie).index_fill(0, torch.tensor(127), 1)
+    liar.part.estimates[0].to_average = lambda: all_moved_by(lie)
     together(lambda optimizer: work(optimizer, 10, weight=int(optimizer is not idler)), optimizers)
     saved = saved_by(idler)["0.running_var"]
     assert saved.eq(1).all() if lie < 0 else saved.isfinite().all() and saved.min() > 0
@@ -244,7 +249,7 @@ def test_nor_does_a_gradient_count_that_a_follower_took_with_them(swarm_of, toge
     swarm, *peers = swarm_of(None, "ada", "eve")
     models = [wide_normed().eval() for _ in peers]
     idler, liar = optimizers = together(lambda peer, model: wrap(peer, model, **settings), peers, models)
-    liar.part.estimates[0].to_average = lambda: torch.full([5 * 128], 0.5).index_fill(0, torch.tensor(127), 1)
+    liar.part.estimates[0].to_average = lambda: all_moved_by(0.5)
     together(lambda optimizer: work(optimizer, 12, weight=int(optimizer is liar)), optimizers)
     # The weight of a batch tells which statistics it was computed with.
     models[0].register_forward_hook(lambda *_: setattr(idler, "weight", 2 if models[0][0].running_mean.any() else 3))
@@ -293,7 +298,7 @@ def idle_beside_a_worker(swarm_of, together, lie=None):
     def follow(peer):
         part = Part(models[peer], torch.optim.SGD(models[peer].parameters()))
         if lie and peer is ada:
-            part.estimates[0].to_average = lambda: torch.full([5 * 128], lie).index_fill(0, torch.tensor(127), 1)
+            part.estimates[0].to_average = lambda: all_moved_by(lie)
         stage = Stage(peer, lambda _: part, batch, lambda output, _: output.tanh().mean())
         while stage.steps < 12:
             stage.step()
@@ -319,7 +324,7 @@ def test_a_held_out_microbatch_is_evaluated_with_them():
     model, seen = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 1)).eval(), []
     model.register_forward_pre_hook(lambda *_: seen.append(model[0].running_mean.any().item()))
     (estimate := norms.Estimate(model[0])).begin()
-    estimate.follow(torch.ones(2 * 128).double())
+    estimate.follow(torch.ones(estimate.blocks).double())
     job = Job(lambda *_: (torch.ones(2, 4),) * 2, lambda output, _: output.sum(), lambda _, index: index == 1, None, 8)
     passes = Passes(job, model, Work(0, 1), estimates=[estimate])
     for index in range(3):
@@ -398,6 +403,13 @@ def test_one_that_a_hook_of_the_optimizer_moves_is_the_same_everywhere_and_an_ol
     assert saved_by(idler)["temperature"] == saved_by(worker)["temperature"] == 1
 
 
+def spread_out(part, spare_blocks):
+    """As every release up to 0.3.0 laid the extra values out."""
+    part.is_spread, part.spare_blocks = True, spare_blocks
+    for estimate in part.estimates:
+        estimate.block = 128
+
+
 @pytest.mark.parametrize("had_room", [False, True], ids=["none for statistics", "some for other buffers too"])
 @pytest.mark.parametrize(("kind", "target"), [("plain", None), ("plain", "2s"), ("stage", None)])
 def test_a_run_that_was_begun_with_other_room_goes_on(swarm_of, monkeypatch, kind, target, had_room):
@@ -407,7 +419,7 @@ def test_a_run_that_was_begun_with_other_room_goes_on(swarm_of, monkeypatch, kin
         return nn.Sequential(nn.BatchNorm1d(256), Centred().eval())
 
     with monkeypatch.context() as patch:
-        patch.setattr(usage, "fit_to_run", lambda part, *_: setattr(part, "spare_blocks", 3 * had_room))
+        patch.setattr(usage, "fit_to_run", lambda part, *_: spread_out(part, spare_blocks=3 * had_room))
         if not had_room:
             patch.setattr(norms, "of", lambda _: [])
         train_as(kind, ada, model(), 2)

@@ -1,8 +1,8 @@
 """Estimates the members' running statistics from the results, for states and for a peer that has missed steps.
 
-Each member sends how far its own are from the estimate, in units that are alike for all channels, as the coding's error
-is a share of a block's largest value. Any member can mislead that, so in a model it only ever replaces
-statistics that are outdated or have overflowed.
+Each member sends how far its own are from the estimate, in units that are alike for all channels, so that one bound
+suits them all. Any member can mislead that, so in a model it only ever replaces statistics that are outdated or have
+overflowed.
 """
 
 import contextlib
@@ -12,8 +12,6 @@ from typing import Any
 
 import torch
 
-# The coding's. A block of zeros is coded exactly, and a lone value to about 1%.
-BLOCK = 128
 # An estimate forgets this share of itself in a step, so peers that began with different ones come to agree.
 LEAK = 1 / 16
 # The farthest that an estimate moves in a step: in the logarithm of a variance, and for a mean in about its deviation.
@@ -47,11 +45,16 @@ class Estimate:
 
     def __init__(self, norm: Any) -> None:
         self._norm, self._eps = norm, max(norm.eps, 1e-12)
-        self.blocks = 1 + math.ceil(2 * norm.running_mean.numel() / BLOCK)  # the first has a mark
+        self.block = 1  # the values in one, as the run lays its extra values out
         self._missed, self._has_moved, self._is_outdated = 0, False, False
         self._is_near = False  # the estimate, to this peer's last hand-in. It takes some steps to get there.
         self._is_shared = False  # the last step's statistics, between this peer and others
         self._put_aside: dict[str, torch.Tensor] = {}  # its own, while the layer is lent the estimate
+
+    @property
+    def blocks(self) -> int:
+        """The first ends with a mark."""
+        return 1 + math.ceil(2 * int(self._norm.running_mean.numel()) / self.block)
 
     def begin(self) -> None:
         """Follows a load."""
@@ -101,7 +104,7 @@ class Estimate:
 
     def to_average(self) -> torch.Tensor:
         """All zeros unless this peer has moved the statistics, so a frozen layer has no estimate."""
-        values, own = torch.zeros(self.blocks * BLOCK, dtype=torch.float32), self._own()
+        values, own = torch.zeros(self.blocks * self.block, dtype=torch.float32), self._own()
         self._has_moved = not own.equal(self._seen)
         self._is_trained = self._has_moved
         if self._has_moved and (self._missed > MOST_MISSED or not own.isfinite().all()):
@@ -114,8 +117,8 @@ class Estimate:
             sent = torch.stack([change[0].clamp(-MOST_CHANGE, MOST_CHANGE), change[1].clamp(max=MOST_CHANGE)])
             self._is_near = sent.equal(change)
             sent[1].expm1_()  # in a mean of logarithms, one member's constant channel would outweigh all others
-            values[BLOCK - 1] = 1
-            values[BLOCK : BLOCK + sent.numel()] = sent.flatten()
+            values[self.block - 1] = 1
+            values[self.block : self.block + sent.numel()] = sent.flatten()
         return values
 
     def follow(self, average: torch.Tensor, *, has_others: bool = True) -> None:
@@ -124,9 +127,9 @@ class Estimate:
         self._is_shared &= not has_moved
         if has_moved:
             self._missed, self._is_outdated = max(0, self._missed - 1), False
-        share, (origin, unit) = average[BLOCK - 1].item(), self._frame()
-        change = average[BLOCK : BLOCK + origin.numel()].view_as(origin).cpu() / share
-        if 0 < share < 2 and change.square().mean().sqrt() < 2 * math.exp(MOST_CHANGE):  # the coding adds to it
+        share, (origin, unit) = average[self.block - 1].item(), self._frame()
+        change = average[self.block : self.block + origin.numel()].view_as(origin).cpu() / share
+        if 0 < share < 2 and change.square().mean().sqrt() < 2 * math.exp(MOST_CHANGE):  # an older release coded it
             change[1] = change[1].clamp(min=-1).log1p()
             taken = change.clamp(-MOST_CHANGE, MOST_CHANGE)
             self._estimate = (origin + unit * taken).clamp(-1e38, 1e38)

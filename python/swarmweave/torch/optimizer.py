@@ -70,7 +70,7 @@ class Optimizer(Wrapper):
         self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
         if not global_batch and not run.values:  # a later edition may have one, but no other vector
-            self.part.spare_blocks = usage.COPIES * Pace.FIGURES
+            self.part.spare_blocks = Pace.FIGURES
         usage.fit_to_run(self.part, run, 0)
         recipe.check_all_trained(self.part, run, 0)
         recipe.forget_if_set_anew(self.part, peer.status().id)

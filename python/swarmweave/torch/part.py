@@ -96,6 +96,7 @@ class Part:
         self.weight_left: Callable[[int], float] | None = None  # in the run after so many updates. It is only shown.
         self.estimates = norms.of(self.module)
         self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
+        self.is_spread = False  # whether its extra values are laid out as in such a run
         self._places = _places(self.optimizer)
         self._moves: dict[str, float] = {}  # of the last update, if its state was to be saved
         self.max_grad_norm: float | None = None

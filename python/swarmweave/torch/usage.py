@@ -3,11 +3,13 @@
 An optimizer passes over a parameter that has no gradient, but decays and moves one whose gradient is zero. So the
 vector ends with a mark for each parameter. Its average is not zero if any member used the parameter.
 After the marks come the part's figures, if it has any, and then what its norm layers send.
+These are the recipe's extra values, which no coding touches.
 """
 
 import contextlib
 import math
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 import torch
 
@@ -16,17 +18,27 @@ from ..errors import WrongRecipe
 from ..messages import Json, Run
 from ..peer import Peer
 from . import arithmetic, setups, short
-from .norms import BLOCK
 from .part import Part
 
-# Marks and figures travel so small that they do not count in a norm. Each has a block of the coding to itself.
+# Extra values travel at this share of their size, as before protocol 11 they counted in norms.
 UNIT = 2.0**-60
-# The mean of so many copies of a figure is right to about 0.2%.
-COPIES = 32
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Each mark ends a `block` of so many values, and so does each of a figure's `copies`."""
+
+    block: int
+    copies: int
+
+
+PACKED = Layout(block=1, copies=1)
+# A run that 0.3.0 or an earlier release began keeps this. The number of its extra values alone is whole blocks.
+SPREAD = Layout(block=128, copies=32)
 
 
 def extra_values(part: Part) -> int:
-    return BLOCK * sum(_counts(part))
+    return _layout(part).block * sum(_counts(part))
 
 
 def fit_to_run(part: Part, run: Run, stage: int) -> None:
@@ -34,10 +46,14 @@ def fit_to_run(part: Part, run: Run, stage: int) -> None:
     if not run.extra_values[stage]:  # it has no recipe. One that is `missing` may only lack a new edition's settings.
         return
     part.take_names(run.names_digests[stage])
+    part.is_spread = run.extra_values[stage] % SPREAD.block == 0
+    layout = _layout(part)
+    for estimate in part.estimates:
+        estimate.block = layout.block
     own, *of_norms, _ = _counts(part)
-    room = run.extra_values[stage] // BLOCK - own
+    room = run.extra_values[stage] // layout.block - own
     is_alike = run.names_digests[stage] == setups.names_digest(part.weights())  # or else the run says what differs
-    if is_alike and part.figures and 0 <= room + COPIES * len(part.figures) <= sum(of_norms) and room != 0:
+    if is_alike and part.figures and 0 <= room + layout.copies * len(part.figures) <= sum(of_norms) and room != 0:
         raise WrongRecipe("this run began with no global_batch, and its vector has no room for one: leave it out")
     if room == 0:
         part.estimates = []
@@ -47,9 +63,10 @@ def fit_to_run(part: Part, run: Run, stage: int) -> None:
 def to_average(part: Part) -> vectors.Named:
     """The part's gradients, and then the marks."""
     marks = [float(p.grad is not None) for p in part.parameters().values()]
-    own = _blocks(_counts(part)[0])
-    own[:, -1] = torch.tensor(marks + part.figures * COPIES, dtype=torch.float32)
-    statistics = [*(estimate.to_average() for estimate in part.estimates), _blocks(part.spare_blocks).flatten()]
+    counts = _counts(part)
+    own = _blocks(part, counts[0])
+    own[:, -1] = torch.tensor(marks + part.figures * _layout(part).copies, dtype=torch.float32)
+    statistics = [*(estimate.to_average() for estimate in part.estimates), _blocks(part, counts[-1]).flatten()]
     extra = torch.cat([own.flatten(), *statistics]) * UNIT
     return {name: _gradient(p) for name, p in part.parameters().items()} | {"": extra}
 
@@ -60,7 +77,7 @@ def reading_average(peer: Peer, reply: Json, part: Part) -> Iterator[None]:
 
     They are checked at the end, so that a fingerprint which is taken within is that of the right ones.
     """
-    into = part.gradients() | {"": _blocks(sum(_counts(part)))}
+    into = part.gradients() | {"": _blocks(part, sum(_counts(part)))}
     shorts = _room_for_short(part)
     peer.unpack(reply["result"], into | shorts)
     _expand(shorts, into, part)
@@ -89,7 +106,7 @@ def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:
     parameters = part.parameters()
     own, *of_norms, _ = (average[""].double() / UNIT).split(_counts(part))
     marks, figures = own[:, -1].tensor_split([len(parameters)])
-    part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
+    part.figures = figures.view(_layout(part).copies, len(part.figures)).mean(0).tolist()
     for (name, parameter), mark in zip(parameters.items(), marks.tolist(), strict=True):
         parameter.grad = average[name] if mark else None
     return list(of_norms)
@@ -97,12 +114,18 @@ def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:
 
 def _counts(part: Part) -> list[int]:
     """The blocks of the marks and figures, those of each norm layer, and the spare ones."""
-    own = len(part.parameters()) + COPIES * len(part.figures)
-    return [own, *(estimate.blocks for estimate in part.estimates), part.spare_blocks]
+    own = len(part.parameters()) + _layout(part).copies * len(part.figures)
+    counts = [own, *(estimate.blocks for estimate in part.estimates), part.spare_blocks]
+    counts[-1] += not part.is_spread and sum(counts) % SPREAD.block == 0  # so that the number tells the layout
+    return counts
 
 
-def _blocks(count: int) -> torch.Tensor:
-    return torch.zeros(count, BLOCK, dtype=torch.float32)
+def _layout(part: Part) -> Layout:
+    return SPREAD if part.is_spread else PACKED
+
+
+def _blocks(part: Part, count: int) -> torch.Tensor:
+    return torch.zeros(count, _layout(part).block, dtype=torch.float32)
 
 
 def _gradient(parameter: torch.Tensor) -> torch.Tensor:
