@@ -131,3 +131,13 @@ def test_a_stage_gets_its_neighbours_dict_in_the_order_that_it_was_made():
         return linear(x) * factor + skip
 
     check([Layer(split), Layer(join)], drawn())
+
+
+def test_a_nan_leaves_the_statistics_with_which_held_out_microbatches_are_evaluated():
+    module, batches = nn.Sequential(Layer(), nn.BatchNorm1d(16)), [torch.randn(4, 16) for _ in range(3)]
+    batches[1][0, 0] = math.nan
+    (alone := copy.deepcopy(module))(batches[0])
+    job = Job(lambda _, at: (batches[at], None), squares, lambda _, at: at == 2, None, None)
+    passes = Passes(job, module, Work(0, 1))
+    sent = [do(passes, "forward", {"microbatch": at, "stage": 0, "stages": 2}, b"") for at in range(3)]
+    torch.testing.assert_close(list(load(sent[2]).values()), [alone.eval()(batches[2])])

@@ -1,5 +1,6 @@
 """The ready trainer's parts. test_life.py runs it in stages."""
 
+import contextlib
 import http.server
 import threading
 import types
@@ -11,6 +12,7 @@ import torch
 
 import swarmweave
 from life import serving, tiny
+from swarmweave.peer import in_background
 from swarmweave.torch.slopes import FalseGradient
 from swarmweave.train import loops, settings, shards, sources
 from swarmweave.train.__main__ import main
@@ -22,7 +24,7 @@ SETTINGS = 'model = "model"\ndata = "tokens"\nsteps = 12\nlearning_rate = 1e-2\n
 @pytest.fixture
 def waits(monkeypatch):
     """Notes the waits for a server, and skips them."""
-    monkeypatch.setattr(sources, "time", types.SimpleNamespace(sleep=(waits := []).append))
+    monkeypatch.setattr(sources, "time", types.SimpleNamespace(sleep=(waits := []).append, monotonic=lambda: 0.0))
     return waits
 
 
@@ -231,3 +233,27 @@ def test_a_trainer_without_stages_stops_before_it_hands_in_a_bent_gradient(folde
     (swarm,), counted, are_at_work, has_stopped = swarm_of(None), set(), threading.Event(), threading.Event()
     together(train, ["ada", "bob", "cai"], [kind(settings.read(folder / "train.toml")) for kind in (Job, Job, Bent)])
     assert counted == {"ada", "bob"}
+
+
+@pytest.mark.parametrize("start", [b"", b"HTTP/1.1 200 OK\r\nX: ", b"HTTP/1.1 200 OK\r\nContent-Length: 99999\r\n\r\n"])
+def test_a_server_that_trickles_or_is_silent_is_given_up(monkeypatch, start):
+    monkeypatch.setattr(sources, "TIMEOUT_S", 0.5)
+    monkeypatch.setattr(sources, "SHORT_PATIENCE_S", 1)
+    asked, over = [], threading.Event()
+
+    class Trickle(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            asked.append(self.path)
+            with contextlib.suppress(OSError):
+                self.wfile.write(start)
+                while not over.wait(0.05):
+                    self.wfile.write(b"x" * bool(start))
+
+    with serving.Server(Trickle) as server:
+        reading = in_background(lambda: sources.at(server.url).read("file", bytes))
+        try:
+            with pytest.raises(swarmweave.Error, match="cannot fetch"):
+                reading.result(60)
+        finally:
+            over.set()
+    assert len(asked) <= 2

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.server
+import itertools
 import json
 import os
 import re
@@ -15,12 +16,13 @@ import torch
 import transformers
 from safetensors.torch import load_file, save_file
 from test_train import waits  # noqa: F401
+from torch.utils._python_dispatch import TorchDispatchMode
 from transformers import AutoModelForCausalLM
 
 import families
 import swarmweave
 from life import serving, tiny
-from swarmweave.torch import Optimizer, Stage, causal_lm, sample_at
+from swarmweave.torch import Optimizer, Part, Stage, causal_lm, products, rehearsal, sample_at
 from swarmweave.train import hollow, loops, organiser, settings, trial
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
@@ -447,3 +449,72 @@ def test_an_export_has_the_config_of_its_own_step(tmp_path, swarm_of):
     (config := swarm.dir / "archive/edition-files/0/config.json").write_text(config.read_text().replace("silu", "selu"))
     with pytest.raises(swarmweave.Error, match="not as the script left it"):
         exported("rotten", 1)
+
+
+@pytest.mark.parametrize(
+    ("family", "older"),
+    [
+        ("llama", {"rope_theta": 1e5, "rope_scaling": {"rope_type": "linear", "factor": 2.0}}),
+        ("gpt_neox", {"rotary_emb_base": 1e5, "rotary_pct": 0.5}),
+        ("gemma3_text", {"rope_theta": 1e5, "rope_local_base_freq": 500.0}),
+    ],
+)
+def test_an_export_keeps_the_rotary_settings_in_the_first_models_words(tmp_path, family, older):
+    job_of(tmp_path, small(family))
+    config = json.loads((path := tmp_path / "model" / "config.json").read_text())
+    del config["rope_parameters"]
+    path.write_text(json.dumps(config | older | {"torch_dtype": "bfloat16"}))
+    (export := tmp_path / "export").mkdir()
+    trial.write_first(job_of(tmp_path), export, with_weights=True)  # which holds its logits against the first model's
+    saved = json.loads((export / "config.json").read_text())
+    assert saved.items() >= older.items() and "torch_dtype" not in saved
+
+
+OPTIMIZERS = {"adamw": {}, "muon": {"optimizer": "muon"}, "short": {"shorter": 4}}
+
+
+@pytest.mark.parametrize(("first", "second"), list(itertools.product(OPTIMIZERS, repeat=2)))
+def test_an_export_of_another_optimizer_trains_or_is_refused(tmp_path, first, second):
+    def stepped(part):
+        for weight in part.parameters().values():
+            weight.grad = torch.ones_like(weight)
+        part.update()
+        return part
+
+    with (path := tmp_path / "state.safetensors").open("wb") as file:
+        stepped(job_of(tmp_path, small("llama"), **OPTIMIZERS[first]).build(0, CPU)).save(file)
+    save_file(load_file(path), export := tmp_path / "export.safetensors")  # which has no groups
+    part = (job := job_of(tmp_path, **OPTIMIZERS[second])).build(0, CPU)
+
+    def begin():
+        part.beginning()
+        part.make_first(str(export))
+        rehearsal.check_first_state(part)
+        assert stepped(part).updates == 1
+
+    for check in partial(trial.check_given, job, export), begin:
+        is_usable = first == second or (first, second) == ("adamw", "muon")
+        with contextlib.nullcontext() if is_usable else pytest.raises(swarmweave.Error, match="another optimizer"):
+            check()
+
+
+def test_muon_needs_no_kernel_for_bfloat16(monkeypatch):
+    class Products(TorchDispatchMode):
+        def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+            if func in (torch.ops.aten.mm.default, torch.ops.aten.addmm.default):
+                used.add(args[0].dtype)
+            return func(*args, **kwargs or {})
+
+    def update(has_kernel):
+        monkeypatch.setattr(products, "has_kernel", lambda: has_kernel)
+        layer = torch.nn.Linear(130, 140, bias=False)
+        layer.weight.data.zero_()
+        layer.weight.grad = torch.randn(140, 130, generator=torch.Generator().manual_seed(0))
+        (part := Part(layer, torch.optim.Muon(layer.parameters()))).update()
+        assert part.arithmetic == "bfloat16"
+        return layer.weight.detach()
+
+    used, wanted = set(), update(True)
+    with Products():
+        found = update(False)
+    assert used == {torch.float32} and (found - wanted).norm() < 0.02 * wanted.norm()

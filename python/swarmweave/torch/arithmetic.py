@@ -10,6 +10,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from .. import devices
+from . import products
 from .joined import owned_groups
 
 # Some releases of torch add a norm's squares one after another on a CPU. Beyond so many, that is more than rounding.
@@ -54,6 +55,7 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
                 stack.enter_context(torch.autocast(device_type, enabled=False))
         if any(weight.is_cpu and weight.numel() > LONG for weight in weights):
             stack.enter_context(_ExactNorms())
+        stack.enter_context(products.quick(weights))
         yield
 
 

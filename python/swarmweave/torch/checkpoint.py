@@ -285,7 +285,19 @@ def _load_optimizer(file: Any, keys: list[str], saved: dict[str, Any], optimizer
         for ours, theirs in zip(own, groups or own, strict=True)
     ]
     loaded = with_rest({"state": state, "param_groups": merged}, rest)
-    place_state(optimizer, loaded, convert=not groups)  # without, it is another run's
+    try:
+        place_state(optimizer, loaded, convert=not groups)  # without, it is another run's
+    except KeyError as missed:
+        if groups:
+            raise
+        raise of_another_optimizer(missed.args[0]) from missed
+
+
+def of_another_optimizer(missed: object) -> Error:
+    return Error(
+        f'the first weights come with the state of another optimizer, which has no "{missed}": keep that optimizer, '
+        "or create the run from an export's model.safetensors alone"
+    )
 
 
 def _where(ours: Any, theirs: Any) -> Any:

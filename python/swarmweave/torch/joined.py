@@ -11,6 +11,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.hooks import RemovableHandle
 
 from ..errors import Error
+from . import products
 from .checkpoint import parameters_of, rest_of, with_rest
 
 Optimizers = Optimizer | Sequence[Optimizer]
@@ -41,8 +42,9 @@ class Joined(Optimizer):
 
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
         loss = torch.enable_grad()(closure)() if closure else None
-        for member in self.members:
-            member.step()
+        with products.quick(weight for group in self.param_groups for weight in group["params"]):
+            for member in self.members:
+                member.step()
         return loss
 
     def zero_grad(self, set_to_none: bool = True) -> None:

@@ -163,7 +163,7 @@ class Passes:
         self._weights = list(dict.fromkeys([*module.parameters(), *self._trained]))
         self._job, self._module, self.work, self._estimates = job, module, work, estimates
         self.microbatches_before, self.place = 0, Place(0)  # as its tasks say
-        self._ends = ends_of(module)
+        self._ends, self._norms = ends_of(module), norms.layers(module)
         self.device = next(module.parameters()).device
         # The sums of two steps, and an update's copies, may be yet to come.
         self._reserve_bytes = 4 * sum(weight.nbytes for weight in self._weights if weight.requires_grad)
@@ -196,7 +196,7 @@ class Passes:
                 return Parcel()
             with (
                 evaluating(self._module) if held_out else torch.enable_grad(),
-                norms.lent(self._estimates if held_out else ()),
+                norms.lent(self._estimates) if held_out else _finite_statistics(self._norms),
                 self._uncounted() if task.get("repeat") else contextlib.nullcontext(),
             ):
                 if event == "forward":
@@ -670,6 +670,17 @@ def seeded(seed: int | None, device: torch.device) -> Iterator[None]:
             random.seed(seed)
             np.random.seed(seed % 2**32)
         yield
+
+
+@contextlib.contextmanager
+def _finite_statistics(layers: list[Any]) -> Iterator[None]:
+    """Takes back what a NaN has done to running statistics, with which held-out microbatches are evaluated."""
+    before = [(buffer, buffer.clone()) for norm in layers for buffer in (norm.running_mean, norm.running_var)]
+    try:
+        yield
+    finally:
+        for buffer, kept in before:
+            buffer.data.copy_(buffer.where(buffer.isfinite(), kept))
 
 
 def _copy_statistics(module: torch.nn.Module) -> Buffers:

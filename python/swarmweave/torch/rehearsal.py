@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import functools
 import inspect
 import math
 import os
 import warnings
 import weakref
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -70,6 +71,7 @@ def _check_plain(optimizer: torch.optim.Optimizer) -> None:
 
 def check_first_state(part: Part) -> None:
     """Raises if the first step would miss a state that the optimizer had, and that first weights have taken away."""
+    check_brought_state(part)
     keys = part.beginning().state_keys
     if all(part.optimizer.state.get(weight) for weight in part.parameters().values()) or not keys:
         return
@@ -81,11 +83,25 @@ def check_first_state(part: Part) -> None:
         )
 
 
-def missed_state(part: Part) -> object:
+def check_brought_state(part: Part) -> None:
+    """Raises if first weights have brought a state that the optimizer cannot go on from."""
+    state = part.optimizer.state
+    choose = functools.partial(of_each_state, keys=lambda weight: state.get(weight, ()))
+    missed = missed_state(part, choose) if state and is_vetted(part.optimizer) else None
+    if isinstance(missed, str) and missed not in part.beginning().state_keys:
+        raise checkpoint.of_another_optimizer(missed)
+
+
+def of_each_state(weights: list[torch.Tensor], keys: Callable[[torch.Tensor], Iterable[str]]) -> list[torch.Tensor]:
+    """The smallest weight for each set of keys that their states have."""
+    return list({frozenset(keys(weight)): weight for weight in sorted(weights, key=torch.numel, reverse=True)}.values())
+
+
+def missed_state(part: Part, choose: Choice | None = None) -> object:
     """Gives the key that the next steps would look for in vain, or None."""
     with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
         try:
-            _rehearse(part)
+            _rehearse(part, choose)
         except KeyError as error:
             return error.args[0]
     return None
@@ -185,8 +201,8 @@ def _pattern(like: torch.Tensor, index: int) -> torch.Tensor:
     return torch.arange(1, like.numel() + 1).remainder_(1021).add_(index * 7).sin().view(like.shape)
 
 
-def _rehearse(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
-    weights, optimizer, scheduler = small_copy(part)
+def _rehearse(part: Part, choose: Choice | None = None) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
+    weights, optimizer, scheduler = small_copy(part, choose or smallest)
     for _ in range(STEPS):
         for weight in weights.values():
             weight.grad = torch.ones_like(weight)

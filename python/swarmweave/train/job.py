@@ -56,8 +56,8 @@ class Job:
             self.agreed["growth"] = self.growth
         if settings.counts_tokens:
             self.agreed["step_tokens"] = self.step_tokens
-        written, _ = PreTrainedConfig.get_config_dict(described_in, revision=settings.revision)
-        self.identity = {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
+        self._written, _ = PreTrainedConfig.get_config_dict(described_in, revision=settings.revision)
+        self.identity = {"fixed.model_config": fingerprint(self._written), "fixed.data_tokenizer": index.tokenizer}
         self.agreed |= self.identity
 
     def _check_sources(self) -> None:
@@ -112,7 +112,7 @@ class Job:
     def companions(self) -> list[Any]:
         """What an export needs beside its weights."""
         generation = generation_config(self.settings.model, self.settings.revision)
-        return [exported_config(self.outline()), self.tokenizer(), *filter(None, [generation])]
+        return [exported_config(self.outline(), self._written), self.tokenizer(), *filter(None, [generation])]
 
     def build(self, stage: int, device: torch.device) -> Part:
         """Its weights count only if the run has none."""

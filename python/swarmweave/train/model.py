@@ -3,6 +3,7 @@
 import copy
 import hashlib
 import json
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,9 @@ from transformers import GenerationConfig
 from ..errors import Error
 from ..torch.recipe import NOT_CONFIG
 from .hub import first_line
+
+# These say how the first model's weights are stored, and where.
+OF_THE_FILES = {"quantization_config", "transformers_weights"}
 
 
 def hubs_config(name: str, revision: str) -> Path:
@@ -31,12 +35,34 @@ def fingerprint(written: dict[str, Any]) -> str:
     return hashlib.sha256(json.dumps(essence(written), sort_keys=True).encode()).hexdigest()
 
 
-def exported_config(model: Any) -> Any:
+@dataclass(frozen=True)
+class ExportedConfig:
+    """Keeps the words of the first model's file too, as transformers 4 silently takes a default `rope_theta`."""
+
+    config: Any
+    first: dict[str, Any]
+
+    def save_pretrained(self, folder: str | Path) -> None:
+        self.config.save_pretrained(folder)
+        saved = json.loads((path := Path(folder, "config.json")).read_bytes())
+        is_text_model = saved["model_type"] != self.first.get("model_type")
+        first = self.first.get("text_config", {}) if is_text_model else self.first
+        path.write_text(json.dumps(_with_dropped(saved, first), indent=2, sort_keys=True) + "\n")
+
+
+def _with_dropped(saved: dict[str, Any], first: dict[str, Any]) -> dict[str, Any]:
+    dropped = {key: value for key, value in first.items() if key not in NOT_CONFIG | OF_THE_FILES and key[:1] != "_"}
+    inner = [key for key, value in saved.items() if key.endswith("_config") and value and dropped.get(key)]
+    both = [key for key in inner if isinstance(saved[key], dict) and isinstance(dropped[key], dict)]
+    return dropped | saved | {key: _with_dropped(saved[key], dropped[key]) for key in both}
+
+
+def exported_config(model: Any, first: dict[str, Any]) -> ExportedConfig:
     """Describes what is trained. That is in float32, and may be only the text model of a larger one."""
 
     def make_plain(config: Any) -> None:
         config.dtype = torch.float32
-        for key in ("quantization_config", "transformers_weights"):  # the second names the first model's file
+        for key in OF_THE_FILES:
             vars(config).pop(key, None)
         for name in config.sub_configs:
             if (inner := getattr(config, name, None)) is not None:
@@ -44,7 +70,7 @@ def exported_config(model: Any) -> Any:
 
     make_plain(config := copy.deepcopy(model.config))
     config.architectures = [type(model).__name__]
-    return config
+    return ExportedConfig(config, first)
 
 
 def generation_config(name: str, revision: str) -> Any | None:

@@ -1,11 +1,13 @@
 """Reads parts of the files in a folder, or under a URL."""
 
+import functools
 import itertools
 import logging
 import random
 import re
 import time
 from collections.abc import Callable
+from concurrent import futures
 from pathlib import Path
 from typing import Protocol, TypeVar
 from urllib.parse import unquote, urlsplit
@@ -14,14 +16,16 @@ from urllib.request import getproxies, proxy_bypass
 import urllib3
 
 from ..errors import Error
+from ..peer import in_background
 
 log = logging.getLogger("swarmweave.train")
 
 T = TypeVar("T")
 
-READERS = 8
+READERS, READ_BYTES = 8, 1 << 14
 ONLY_REDIRECTS = urllib3.Retry(None, connect=0, read=0, other=0, redirect=6, respect_retry_after_header=False)
-TIMEOUT_S = 20.0
+# A request has so long, and a second more for each kilobyte that has come. urllib3 would time each read by itself.
+TIMEOUT_S, LEAST_BYTES_PER_S = 20.0, 1000
 # A server that has given samples is asked again for long. Any other may be the wrong one, and so may a file that it
 # keeps giving in the same form.
 PATIENCE_S, SHORT_PATIENCE_S = 900, 30
@@ -68,12 +72,13 @@ class Server:
         url = self._url._replace(path=f"{self._url.path.rstrip('/')}/{name}").geturl()
         waited_s, unchanged_s, last = 0.0, 0.0, None
         for failures in itertools.count():
-            content = None
+            content, request = None, _Request(self._pool, url, span, is_repeat=failures > 0)
             try:
-                checked = check(content := self._get(url, span, is_repeat=failures > 0))
+                checked = check(content := request.get())
                 break
             except Error as error:
                 unchanged_s, last = unchanged_s if content is not None and content == last else 0, content
+                waited_s += request.took_s
                 patience_s = PATIENCE_S if self._has_given_spans else SHORT_PATIENCE_S
                 if waited_s >= patience_s or unchanged_s >= SHORT_PATIENCE_S:
                     raise
@@ -85,26 +90,56 @@ class Server:
         self._has_given_spans |= span is not None
         return checked
 
-    def _get(self, url: str, span: range | None, *, is_repeat: bool) -> bytes:
+
+class _Request:
+    """Waits a rate limit out, which is not in `took_s`."""
+
+    def __init__(self, pool: urllib3.PoolManager, url: str, span: range | None, *, is_repeat: bool) -> None:
         headers = {"Range": f"bytes={span.start}-{span.stop - 1}"} if span else {}
         headers |= {"Cache-Control": "no-cache"} if is_repeat else {}
-        while True:
-            try:
-                with self._pool.request(
-                    "GET", url, headers=headers, retries=ONLY_REDIRECTS, timeout=TIMEOUT_S, preload_content=False
-                ) as reply:
-                    if reply.status != 429:
-                        return _content(url, reply, span)
-            except urllib3.exceptions.HTTPError as error:
-                raise Error(f"cannot fetch {url}: {getattr(error, 'reason', error)}") from error
-            log.warning("%s limits requests: waiting %d s", self._url.hostname, wait_s := _wait_s(reply))
+        self._send = functools.partial(
+            pool.request, "GET", url, headers=headers, retries=ONLY_REDIRECTS, timeout=TIMEOUT_S, preload_content=False
+        )
+        self._url, self._span = url, span
+        self._content, self._is_given_up, self.took_s = bytearray(), False, 0.0
+
+    def get(self) -> bytes:
+        while wait_s := self._try():
+            log.warning("%s limits requests: waiting %d s", urlsplit(self._url).hostname, wait_s)
             time.sleep(wait_s)
+        return bytes(self._content)
+
+    def _try(self) -> float:
+        """The reply is read in another thread, as even its headers may trickle."""
+        began, reading = time.monotonic(), in_background(self._read)
+        try:
+            while (left_s := began + TIMEOUT_S + len(self._content) / LEAST_BYTES_PER_S - time.monotonic()) > 0:
+                if futures.wait([reading], left_s).done:
+                    return reading.result()
+            raise Error(f"cannot fetch {self._url}: the server is too slow, with {len(self._content)} bytes so far")
+        except urllib3.exceptions.HTTPError as error:
+            raise Error(f"cannot fetch {self._url}: {getattr(error, 'reason', error)}") from error
+        finally:
+            self.took_s, self._is_given_up = time.monotonic() - began, not reading.done()
+
+    def _read(self) -> float:
+        """Gives how long a rate limit lasts, or 0 once it has the content."""
+        span = self._span
+        with self._send() as reply:
+            if reply.status == 429:
+                return _wait_s(reply)
+            if span and reply.status == 416:  # the file is cut short
+                return 0
+            _check_head(self._url, reply, span)
+            while not self._is_given_up and (left := len(span) - len(self._content) if span else READ_BYTES):
+                if not (more := reply.read(min(left, READ_BYTES))):
+                    break
+                self._content += more
+        return 0
 
 
-def _content(url: str, reply: urllib3.BaseHTTPResponse, span: range | None) -> bytes:
-    """Reads the body only if it is said to be what was asked for."""
-    if span and reply.status == 416:  # the file is cut short
-        return b""
+def _check_head(url: str, reply: urllib3.BaseHTTPResponse, span: range | None) -> None:
+    """The body is read only if it is said to be what was asked for."""
     if span and reply.status == 200:
         raise Error(f"the server of {url} sends only whole files: use one that answers range requests")
     if reply.status != (206 if span else 200):
@@ -112,7 +147,6 @@ def _content(url: str, reply: urllib3.BaseHTTPResponse, span: range | None) -> b
     sent = re.search(r"(\d+)-", reply.headers.get("Content-Range", ""))
     if span and sent and sent[1] != str(span.start):
         raise Error(f"cannot fetch {url}: the server sends another range than it was asked for")
-    return reply.read(len(span) if span else None)
 
 
 def _wait_s(reply: urllib3.BaseHTTPResponse) -> float:

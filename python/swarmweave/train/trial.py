@@ -1,5 +1,6 @@
 """Tries a job's model before a run is made of it: what goes in and what comes out must be the model that was named."""
 
+import collections
 import contextlib
 import copy
 from collections.abc import Iterator, Mapping
@@ -12,7 +13,7 @@ from safetensors import safe_open
 from safetensors.torch import save_file
 
 from ..errors import Error
-from ..torch import Part, causal_lm
+from ..torch import Part, causal_lm, checkpoint, rehearsal
 from .hub import fetch, first_line
 from .job import Job
 
@@ -73,7 +74,7 @@ def write_first(job: Job, folder: Path, *, with_weights: bool) -> None:
 
 
 def check_given(job: Job, weights: Path) -> None:
-    """Refuses the organiser's own first weights if they have two tensors where trainers keep one."""
+    """Refuses the organiser's first weights if they have two tensors where trainers keep one, or another optimizer."""
     with _refusing(job), contextlib.ExitStack() as stack:
         paths = sorted(weights.glob("*.safetensors")) if weights.is_dir() else [weights]
         files = [stack.enter_context(safe_open(path, "pt")) for path in paths if path.suffix == ".safetensors"]
@@ -82,6 +83,24 @@ def check_given(job: Job, weights: Path) -> None:
             first = firsts.setdefault(id(weight), name) if name in given else name
             if first != name and not given[name].get_tensor(name).equal(given[first].get_tensor(first)):
                 raise _untied(name)
+        if states := {name: file for name, file in given.items() if name.startswith("optimizer/")}:
+            _check_optimizer(job, states)
+
+
+def _check_optimizer(job: Job, files: Mapping[str, Any]) -> None:
+    """Takes the file of each of an optimizer's tensors, and reads only those that a rehearsal steps."""
+    model, states = job.new_model(), collections.defaultdict[str, dict[str, str]](dict)
+    (part := Part(model, *job.optimize(model))).beginning()
+    for tensor in files:
+        name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
+        states[name][key] = tensor
+    names = {weight: name for name, weight in part.parameters().items()}
+    for group in part.optimizer.param_groups:
+        for weight in rehearsal.of_each_state(group["params"], lambda weight: states[names[weight]]):
+            for key, tensor in states[names[weight]].items():
+                others = checkpoint.training_in(files[tensor]).get("optimizer", {}).get("state", {})
+                part.optimizer.state[weight] |= others.get(names[weight], {}) | {key: files[tensor].get_tensor(tensor)}
+    rehearsal.check_brought_state(part)
 
 
 @contextlib.contextmanager
