@@ -45,14 +45,14 @@ Witnesses lag, leave and return in any order, tries are killed at any write, and
 
     go test ./internal/ledger/records -run EveryWayBack -sequences 20000
 
-Some thousands pass. The suite draws 150, and plants a break of each row. For the mark of a settled checkpoint that is the row's removal, as no other fate changes anything.
+20,000 pass, in some seven minutes of one core. The suite draws 150, and plants a break of each row. For the mark of a settled checkpoint that is the row's removal, as no other fate changes anything.
 
-While the code was new it found five more faults: the two above, given-up deals that outlived a first try, holes among the plans that a lagging stage had yet to reach, and a peer with two seats in one step.
+While the code was new it found six more faults: the two above, given-up deals that outlived a first try, a wait for controls that a pardon had given up, holes among the plans that a lagging stage had yet to reach, and a peer with two seats in one step.
 
 ## What remains
 
 - If every disk that confirmed a step goes back and no witness returns, the step is decided again. If the new branch and the witnesses' then have no neighbouring steps, only their epochs can show the fork, and often do not.
 - An image from before a `--force` cannot tell that a variable which is still there has been used.
 - After a recovery has gone on without a witness, that witness's last changes come back only if the controls have not been changed since. Its receipts of steps before the ledger's last earn no credit.
-- A pardon of 0.3.0 noted no steps. If none followed it, those before it do not come back.
+- A pardon of 0.3.0 noted no steps. If none followed it, those between its last checkpoint and the pardon do not come back.
 - A reboot still waits for witnesses, as [541](541-the-archive-is-a-witness.md#what-is-impossible) argues it must.

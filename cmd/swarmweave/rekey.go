@@ -98,8 +98,12 @@ func (c rekeyCommand) editions(ctx context.Context, trust identity.Trust) (kept 
 		if err := askCoordinator(ctx, c.Dir, coordinator.BundlesPath+"/"+digest, &signed); err != nil {
 			return nil, err
 		}
+		isDisowned := slices.ContainsFunc(c.Disown, func(given string) bool { return strings.HasPrefix(digest, given) })
+		if len(signed) == 0 && !isDisowned { // a recovery without an archive has not got it back, and volunteers may be running it
+			return nil, fmt.Errorf("nothing was changed, as the ledger lacks the code %.12s: publish it again, or add --disown %.12[1]s if nobody needs it", digest)
+		}
 		code, err := bundle.Open(signed, digest, trust)
-		if err != nil || slices.ContainsFunc(c.Disown, func(given string) bool { return strings.HasPrefix(digest, given) }) {
+		if err != nil || isDisowned {
 			fmt.Printf("disowned    %.12s\n", digest)
 			continue
 		}

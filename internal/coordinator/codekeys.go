@@ -19,7 +19,7 @@ const HandoversPath = "/handovers"
 
 func (c *Coordinator) mountCode(routes *http.ServeMux) {
 	routes.HandleFunc("POST "+BundlesPath, c.onceTrusted(c.storeBundle))
-	routes.HandleFunc("GET "+BundlesPath, c.unlessOld(asJSON(c.codeDigests)))
+	routes.HandleFunc("GET "+BundlesPath, c.onceTrusted(asJSON(c.codeDigests))) // `rekey` begins with it
 	routes.HandleFunc("GET "+BundlesPath+"/{digest}", func(w http.ResponseWriter, r *http.Request) {
 		asJSON(func(ctx context.Context) ([]byte, error) { return c.wholeBundle(ctx, r.PathValue("digest")) })(w, r)
 	})

@@ -47,6 +47,8 @@ type Config struct {
 	RelayRate float64
 	Log       *slog.Logger
 
+	// isForcedToJoin says that Force was given on an empty folder. That starts with those that are forced, but gives nothing up by itself.
+	isForcedToJoin bool
 	// listenAt lets tests put a proxy on the port that the others dial.
 	listenAt string
 }

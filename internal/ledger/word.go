@@ -21,7 +21,7 @@ const (
 // Word is the flag that the organiser has given, or empty.
 func (c Config) Word() string {
 	switch {
-	case c.Force:
+	case c.Force || c.isForcedToJoin:
 		return ForceWord
 	case c.Recover:
 		return "--recover"
@@ -33,7 +33,7 @@ func (c Config) Word() string {
 
 // WithoutWord is for any start but the first.
 func (c Config) WithoutWord() Config {
-	c.Force, c.Recover, c.UpToDate, c.Continues = false, false, false, false
+	c.Force, c.Recover, c.UpToDate, c.Continues, c.isForcedToJoin = false, false, false, false, false
 	return c
 }
 
@@ -41,9 +41,8 @@ func (c Config) WithoutWord() Config {
 func (c Config) WithoutUsedWord() (Config, error) {
 	path, word := filepath.Join(c.Dir, usedWordFile), c.Word()
 	if _, err := readFolder(c.Dir); c.Force && c.JoinToken != "" && errors.Is(err, errNotInitialised) {
-		if err := SpendWord(c.Dir, word); err != nil {
-			return c, err
-		}
+		c.Force, c.Recover, c.isForcedToJoin = false, true, true
+		return c, SpendWord(c.Dir, word)
 	}
 	if used, _ := os.ReadFile(path); word == "" {
 		_ = os.Remove(path) // if it stays, the next word is refused, and the log names the file

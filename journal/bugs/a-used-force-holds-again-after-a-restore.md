@@ -6,7 +6,7 @@
 
 **Cause.** The word's use was noted only in the lost folder.
 
-**Fix.** A folder from `restore --recover`, and that of a coordinator that joins, begins with the word noted as used. An old image from before the word was used still cannot tell it from a fresh one.
+**Fix.** A folder from `restore --recover` begins with the word noted as used. On an empty folder it starts the coordinator, and gives nothing up. An old image from before the word was used still cannot tell it from a fresh one.
 
 **Test.** `TestARestoredLedgerOnlyListensUntilItIsRecovered`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A pardon named only an epoch, so every earlier receipt counted as given up.
 
-**Fix.** A pardon notes each stage's last step, and witnesses copy all pardons. An earlier release's noted none: its steps come back as far as later ones follow from them by their hashes.
+**Fix.** A pardon notes each stage's last step, and witnesses copy all pardons. An earlier release's noted none: its steps come back as far as later ones, or checkpoints, follow from them by their hashes.
 
 **Test.** `TestEveryWayBackAgreesWithTheLedgerThatWasLost`.
 

@@ -102,7 +102,7 @@ func (b *Book) Pardon(ctx context.Context, now time.Time) error {
 		if err != nil {
 			return err
 		}
-		resumed, err := resume(before, b.Settings(), now, false)
+		resumed, err := resume(before, b.Settings(), now, (*pb.Doubt).GetIsRestored)
 		if err != nil {
 			return err
 		}

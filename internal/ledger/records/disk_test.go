@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,11 +15,14 @@ import (
 
 // A disk is a Store and a Database in memory, with etcd's revisions. It is cheap to copy.
 type disk struct {
+	mu       sync.Mutex
 	pairs    []*mvccpb.KeyValue // in order, and never changed
 	revision int64
 	// writesLeft, unless it is 0, counts down to a kill.
 	writesLeft int
 	calls      int
+	// The most in one transaction.
+	mostWrittenBytes, mostRead int
 }
 
 func (d *disk) image() *disk { return &disk{pairs: slices.Clone(d.pairs), revision: d.revision} }
@@ -60,6 +64,8 @@ func (d *disk) holds(condition *etcdserverpb.Compare) bool {
 }
 
 func (d *disk) Try(_ context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.calls++
 	require(d.calls < 100_000, "the ledger is read without end")
 	response := &clientv3.TxnResponse{Succeeded: !slices.ContainsFunc(conditions, func(c clientv3.Cmp) bool { return !d.holds(c.GetCompare()) })}
@@ -75,6 +81,7 @@ func (d *disk) Try(_ context.Context, conditions []clientv3.Cmp, then, otherwise
 	if !response.Succeeded {
 		then = otherwise
 	}
+	writtenBytes := 0
 	for _, op := range then {
 		found := &etcdserverpb.RangeResponse{}
 		switch first, end := d.span(op.KeyBytes(), op.RangeBytes()); {
@@ -85,6 +92,8 @@ func (d *disk) Try(_ context.Context, conditions []clientv3.Cmp, then, otherwise
 		default:
 			d.put(op.KeyBytes(), op.ValueBytes(), d.revision)
 		}
+		writtenBytes += len(op.ValueBytes())
+		d.mostWrittenBytes, d.mostRead = max(d.mostWrittenBytes, writtenBytes), max(d.mostRead, len(found.Kvs))
 		response.Responses = append(response.Responses, &etcdserverpb.ResponseOp{Response: &etcdserverpb.ResponseOp_ResponseRange{ResponseRange: found}})
 	}
 	response.Header = &etcdserverpb.ResponseHeader{Revision: d.revision}

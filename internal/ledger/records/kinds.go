@@ -35,11 +35,11 @@ type merge int
 const (
 	// latest takes all of one source, so that what has been deleted stays so.
 	latest merge = iota
-	// overlay takes each key from the newest source that has it.
+	// overlay takes each key from the newest source that has it, of those since the last pardon.
 	overlay
-	// union is overlay for records that never change. Their order does not matter, so they leave the stamp alone.
+	// union takes those of all sources. They never change, so their order does not matter, and they leave the stamp alone.
 	union
-	// longest is for a chain that only grows.
+	// longest is for a chain that only grows. It takes the newest source's, or one that goes on from that.
 	longest
 	// timeline is for plans: see package wayback.
 	timeline

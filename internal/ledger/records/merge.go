@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -28,9 +29,18 @@ func merged(before shelf, credence *pb.Credence, ranked []*wayback.Source, choic
 		case latest:
 			s.drop(k)
 			s.copyKind(k, choice.Base)
-		case overlay, union, longest:
+		case overlay, union:
 			for _, source := range slices.Backward(ranked) {
-				s.copyKind(k, source)
+				if k.merge == union || source.Credence.PardonedBelow == credence.PardonedBelow {
+					s.copyKind(k, source)
+				}
+			}
+		case longest:
+			s.drop(k)
+			for _, source := range ranked {
+				if chain := source.Records[k.name]; len(chain) > 0 && bytes.HasPrefix(chain, s[k.name]) {
+					s[k.name] = chain
+				}
 			}
 		case timeline:
 		}
@@ -54,7 +64,7 @@ func merged(before shelf, credence *pb.Credence, ranked []*wayback.Source, choic
 
 func (s shelf) copyKind(k kind, from *wayback.Source) {
 	for key, value := range from.Records {
-		if k.has(key) && (k.merge != longest || len(value) >= len(s[key])) {
+		if k.has(key) {
 			s[key] = value
 		}
 	}

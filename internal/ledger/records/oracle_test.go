@@ -120,7 +120,7 @@ func (w *world) goBack() string {
 		w.open()
 	} else {
 		w.wantLeaps(twin, from)
-		w.wentBack = w.at
+		w.wentBack, w.pardonedAt = w.at, must(w.book.CredenceAtHand(ctx)).PardonedBelow
 	}
 	w.claim()
 	w.wantSteps()
@@ -261,7 +261,7 @@ func (c *comeback) noteSteps(lacking *pb.Testimony) {
 	for _, v := range c.returned {
 		for _, r := range v.receipts {
 			if c.twin.has(r) && !slices.Contains(seen, r) && r.Step > uint64(len(c.from.line[r.Stage])) {
-				if mayLack = mayLack || c.proofs[r].ControlsVersion > controls.Version; r.Edition.GetNumber() <= uint64(len(controls.Editions)) {
+				if mayLack = mayLack || c.proofs[r].ControlsVersion > controls.Version && r.Epoch > c.pardonedAt; r.Edition.GetNumber() <= uint64(len(controls.Editions)) {
 					seen, stagesAt[r.Step] = append(seen, r), stagesAt[r.Step]+1
 				}
 			}
@@ -302,8 +302,10 @@ func (w *world) wantRecords(newest *state, old *disk, bans []*disk, isRecovered 
 	got, want := must(w.book.ControlsAtHand(ctx)), must(bookOn(newest.disk).ControlsAtHand(ctx))
 	require(got.Version >= want.Version && got.LearningRateFactor == want.LearningRateFactor && bytes.Equal(got.Edition.GetCode(), want.Edition.GetCode()),
 		"the controls are %v, and not %v", got, want)
+	keysIn := func(d *disk) []byte { return d.under("code-keys")["code-keys"] }
+	require(bytes.HasPrefix(keysIn(w.disk), keysIn(newest.disk)), "the key for code is not the newest")
 	for _, d := range bans {
-		require(len(w.disk.under("code-keys")["code-keys"]) >= len(d.under("code-keys")["code-keys"]), "a replaced key for code is back")
+		require(len(keysIn(d)) <= len(keysIn(w.disk)) || !bytes.HasPrefix(keysIn(d), keysIn(w.disk)) || w.pardons > 0, "a replaced key for code is back")
 		w.wantKeysOf(d, "revoked/", "withdrawn/")
 	}
 	w.wantKeysOf(old, "settings", "council", "founded", "stamp", "clocks", "account/", "chronicle/", "chronicled", "held-out", "volunteer/", "uses/", "invite/", "bundle/", "dealt")
@@ -338,7 +340,9 @@ func (w *world) wantKeysOf(d *disk, prefixes ...string) {
 // wantPlans also checks what only archives keep.
 func (c *comeback) wantPlans() {
 	if archive := c.witnesses[0]; slices.Contains(c.returned, archive) && archive.copied != nil {
-		c.wantKeysOf(archive.copied.disk, "bundle/", "precedent/")
+		if c.wantKeysOf(archive.copied.disk, "bundle/"); archive.copied.at > c.wentBack {
+			c.wantKeysOf(archive.copied.disk, "precedent/")
+		}
 	}
 	then, fresh := bookOn(c.newest.disk), must(c.book.PlanFor(ctx, never))
 	hindmost := slices.MinFunc(c.newest.line, func(a, b []*pb.Receipt) int { return len(a) - len(b) })
@@ -423,5 +427,7 @@ func (w *world) wantSteps() {
 // wantSeat is for a member, which must never be given another stage's result.
 func (w *world) wantSeat(r *pb.Receipt, id uint64) {
 	stage, isSeated, err := w.book.StageOf(ctx, id, r.Step)
-	require(len(w.line) == 1 || err == nil && isSeated && stage == r.Stage, "peer %d is given stage %d (%v, %v) for step %d of stage %d", id, stage, isSeated, err, r.Step, r.Stage)
+	given, _ := w.book.Receipt(ctx, stage, r.Step) // a plan that has begun sooner may have had it in two
+	isMember := slices.ContainsFunc(given.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id })
+	require(len(w.line) == 1 || err == nil && isSeated && isMember, "peer %d is given stage %d (%v, %v) for step %d of stage %d", id, stage, isSeated, err, r.Step, r.Stage)
 }

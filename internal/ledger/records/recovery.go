@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
@@ -67,8 +68,13 @@ func (b *Book) Recover(ctx context.Context, evidence Evidence, now time.Time) (*
 		return nil, err
 	}
 	choice := wayback.Choose(learnt, ranked, wayback.NewestEpoch(learnt, last, evidence.Receipts))
+	checkpoints, err := shelf(choice.Base.Records).checkpoints()
+	if err != nil {
+		return nil, err
+	}
 	steps, err := wayback.Ledger{
 		Credence: learnt, Controls: choice.Controls, IsPipeline: b.Settings().Pipeline.GetMicrobatches() > 0, Last: last,
+		Checkpoints: slices.Collect(maps.Values(checkpoints)),
 		Stored: func(stage uint32, step uint64) (*pb.Receipt, error) {
 			if step > last[stage].GetStep() {
 				return nil, nil
@@ -96,7 +102,7 @@ func (b *Book) Recover(ctx context.Context, evidence Evidence, now time.Time) (*
 
 // Finish lets the run go on. It pardons nothing: a witness that comes later with more stops the run again.
 func (r *Recovery) Finish(ctx context.Context, now time.Time) error {
-	resumed, err := resume(r.shelf, r.book.Settings(), now, false)
+	resumed, err := resume(r.shelf, r.book.Settings(), now, (*pb.Doubt).GetIsRestored)
 	if err == nil {
 		err = resumed.shelf.put(credenceKey, wayback.Recovered(r.credence, resumed.epoch, resumed.controls.Version))
 	}
@@ -115,28 +121,29 @@ func (r *Recovery) write(ctx context.Context, writes ...clientv3.Op) error {
 	return err
 }
 
-// A batch gathers writes until they fill a transaction.
-type batch struct {
-	*Recovery
-	writes    []clientv3.Op
-	usedBytes int
-}
+// etcd keeps its last thousand transactions in memory. So those of a recovery are small, and many are under way at once.
+const batchBytes, mostUnderWay = 32 << 10, 32
 
-// add parts no group.
-func (b *batch) add(ctx context.Context, group ...clientv3.Op) (err error) {
-	if len(b.writes) >= MaxOperations/2 || b.usedBytes+len(group[0].ValueBytes()) > MaxBytes/8 {
-		err = b.flush(ctx)
+// writeAll stores what fill gives it in any order, and parts no group.
+func (r *Recovery) writeAll(ctx context.Context, fill func(add func(group ...clientv3.Op)) error) error {
+	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(mostUnderWay)
+	var batch []clientv3.Op
+	var usedBytes int
+	flush := func() {
+		if writes := batch; len(writes) > 0 {
+			writing.Go(func() error { return r.write(ctx, writes...) })
+		}
+		batch, usedBytes = nil, 0
 	}
-	b.writes, b.usedBytes = append(b.writes, group...), b.usedBytes+len(group[0].ValueBytes())
-	return err
-}
-
-func (b *batch) flush(ctx context.Context) error {
-	writes := b.writes
-	if b.writes, b.usedBytes = nil, 0; len(writes) == 0 {
-		return nil
-	}
-	return b.write(ctx, writes...)
+	err := fill(func(group ...clientv3.Op) {
+		if usedBytes+len(group[0].ValueBytes()) > batchBytes || len(batch) >= MaxOperations/2 {
+			flush()
+		}
+		batch, usedBytes = append(batch, group...), usedBytes+len(group[0].ValueBytes())
+	})
+	flush()
+	return errors.Join(err, writing.Wait())
 }
 
 // begin ends any earlier try. It notes what has been heard, so that no later one succeeds without that.
@@ -262,23 +269,25 @@ func (s shelf) setLast(stage uint32, receipt *pb.Receipt) {
 	s.putNumber(latestKey(stage), latest)
 }
 
-// storeRecords writes the controls last, as they name editions and code.
+// storeRecords leaves the deletions for last, and the controls, as they name editions and code.
 func (r *Recovery) storeRecords(ctx context.Context, learnt *pb.Credence, ranked []*wayback.Source, choice wayback.Choice, last []*pb.Receipt) error {
 	after, err := merged(r.shelf, learnt, ranked, choice, last)
 	if err != nil {
 		return err
 	}
-	changes, writes := after.changesFrom(r.shelf), batch{Recovery: r}
-	if i := slices.IndexFunc(changes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == controlsKey }); i >= 0 {
-		changes = slices.Concat(changes[:i], changes[i+1:], changes[i:i+1])
-	}
-	for _, change := range changes {
-		if err := writes.add(ctx, change); err != nil {
+	changes := after.changesFrom(r.shelf)
+	for _, isLast := range []bool{false, true} {
+		err := r.writeAll(ctx, func(add func(...clientv3.Op)) error {
+			for _, change := range changes {
+				if isLast == (change.IsDelete() || string(change.KeyBytes()) == controlsKey) {
+					add(change)
+				}
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
-	}
-	if err := writes.flush(ctx); err != nil {
-		return err
 	}
 	r.shelf = after
 	_, err = r.book.Recipe(ctx) // for the settings
@@ -301,21 +310,21 @@ func (r *Recovery) storeSteps(ctx context.Context, steps *wayback.Steps) error {
 	if err := r.store(ctx, after); err != nil {
 		return err
 	}
-	writes := batch{Recovery: r}
-	for _, given := range slices.Concat(steps.New...) {
-		receipt, err := given.Read()
-		if err != nil {
-			return err
+	return r.writeAll(ctx, func(add func(...clientv3.Op)) error {
+		for _, given := range slices.Concat(steps.New...) {
+			receipt, err := given.Read()
+			if err != nil {
+				return err
+			}
+			stored, err := receiptWrites(receipt)
+			if err != nil {
+				return err
+			}
+			add(stored...)
+			r.Receipts++
 		}
-		stored, err := receiptWrites(receipt)
-		if err == nil {
-			err = writes.add(ctx, stored...)
-		}
-		if r.Receipts++; err != nil {
-			return err
-		}
-	}
-	return writes.flush(ctx)
+		return nil
+	})
 }
 
 // storeLearnt comes last, as it says that the ledger has the newest copy. It goes on after the last deal that anybody knows of.

@@ -47,7 +47,7 @@ func (f Refounding) Refound(database Database) (generation, copied uint64, err e
 	if err != nil {
 		return 0, 0, err
 	}
-	resumed, err := resume(before, settings, f.Now, f.KeepsInvites)
+	resumed, err := resume(before, settings, f.Now, func(*pb.Doubt) bool { return f.KeepsInvites })
 	if err != nil {
 		return 0, 0, err
 	}

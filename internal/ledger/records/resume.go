@@ -28,7 +28,7 @@ type resumption struct {
 func clockMs(now time.Time) uint64 { return uint64(max(0, now.UnixMilli())) }
 
 // resume leaves the shelf that it is given as it is.
-func resume(before shelf, settings *pb.Settings, now time.Time, keepsInvites bool) (r *resumption, err error) {
+func resume(before shelf, settings *pb.Settings, now time.Time, keepsInvites func(*pb.Doubt) bool) (r *resumption, err error) {
 	r = &resumption{shelf: maps.Clone(before), settings: settings, now: now}
 	var undecoded [3]error
 	r.credence, undecoded[0] = decode[pb.Credence](before[credenceKey])
@@ -37,7 +37,7 @@ func resume(before shelf, settings *pb.Settings, now time.Time, keepsInvites boo
 	if err := errors.Join(undecoded[:]...); err != nil {
 		return nil, err
 	}
-	r.keepsInvites = keepsInvites || r.credence.Doubt.GetIsRestored()
+	r.keepsInvites = keepsInvites(r.credence.Doubt)
 	r.epoch = nextEpoch(before, r.credence, now)
 	for _, k := range kinds {
 		if k.fate == ending {

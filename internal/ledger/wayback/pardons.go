@@ -45,7 +45,7 @@ type verdict int
 
 const (
 	stands verdict = iota
-	// unmarked is that of a step from before a pardon that noted none. It stands if a step that stands follows from it.
+	// unmarked is that of a step from before a pardon that noted none. It stands if a checkpoint names it, or a step that stands follows from it.
 	unmarked
 	givenUp
 )

@@ -49,6 +49,8 @@ type Ledger struct {
 	IsPipeline bool
 	// Last has each stage's receipt, or nil.
 	Last []*pb.Receipt
+	// Checkpoints are those of the newest copy.
+	Checkpoints []*pb.Checkpoint
 	// Stored gives nil for a receipt that it does not have.
 	Stored func(stage uint32, step uint64) (*pb.Receipt, error)
 }
@@ -120,10 +122,10 @@ func (l Ledger) chain(stage uint32, bySteps map[uint64][]Given, into *Steps) err
 			if err != nil {
 				return err
 			}
-			if judge(pardons, g.Epoch, stage, step) == unmarked && (after == nil || !follows(receipt, after)) {
+			if judge(pardons, g.Epoch, stage, step) == unmarked && (after == nil || !follows(receipt, after)) && !l.isCheckpointed(g) {
 				continue
 			}
-			into.note(receipt.Proof)
+			into.note(receipt.Proof, g.Epoch < l.Credence.PardonedBelow)
 			if controls.EditionOf(l.Controls, receipt.Edition.GetNumber()) == nil {
 				continue
 			}
@@ -139,13 +141,23 @@ func (l Ledger) chain(stage uint32, bySteps map[uint64][]Given, into *Steps) err
 	return nil
 }
 
+func (l Ledger) isCheckpointed(g Given) bool {
+	return slices.ContainsFunc(l.Checkpoints, func(record *pb.Checkpoint) bool {
+		return record.Step == g.Step && slices.ContainsFunc(record.Files, func(f *pb.Checkpoint_File) bool { return f.Stage == g.Stage && f.History == g.History })
+	})
+}
+
 // follows is true if either is nil, and of an older release's receipt, which has no history.
 func follows(before, after *pb.Receipt) bool {
 	return before == nil || after.GetHistory() == 0 || history.Extend(before.History, after) == after.History
 }
 
-func (s *Steps) note(proof *pb.Proof) {
-	if s.ControlsVersion = max(s.ControlsVersion, proof.GetControlsVersion()); proof.GetDealt().GetEnd() > s.Dealt.GetEnd() {
+// note takes no controls from before a pardon, which may have given them up and kept the step.
+func (s *Steps) note(proof *pb.Proof, isPardoned bool) {
+	if !isPardoned {
+		s.ControlsVersion = max(s.ControlsVersion, proof.GetControlsVersion())
+	}
+	if proof.GetDealt().GetEnd() > s.Dealt.GetEnd() {
 		s.Dealt = proof.Dealt
 	}
 }
