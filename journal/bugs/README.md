@@ -56,6 +56,13 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [A restored ledger passed for proved](a-restored-ledger-passes-for-proved.md)
+- [Newcomers began a restored run anew](an-early-backup-recovers-nothing-beside-newcomers.md)
+- [A used force held again after a restore](a-used-force-holds-again-after-a-restore.md)
+- [`recover` undid the organiser's changes](recover-undoes-the-organisers-changes.md)
+- [`recover` dropped the steps before a forced start](recover-drops-the-steps-before-a-forced-start.md)
+- [A second `recover` earned no credit](a-second-recover-earns-no-credit.md)
+- [A confirmed change reached no witness](a-confirmed-change-reaches-no-witness.md)
 - [Two peers on one computer pass for two machines](two-peers-on-one-computer-pass-for-two.md)
 - [Receipts that old disks had lost were not taken back from witnesses](witnesses-give-no-receipts-back.md)
 - [A step can be committed to one disk](three-disks-can-be-one.md)
@@ -200,6 +207,10 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [`recover` ran steps under replaced plans](recover-runs-steps-under-replaced-plans.md)
+- [`recover` brought a refuted checkpoint back](recover-brings-a-refuted-checkpoint-back.md)
+- [An old ledger ordered its old code](an-old-ledger-orders-its-old-code.md)
+- [`history` kept a lost model's held-out loss](history-keeps-a-lost-models-held-out-loss.md)
 - [After a restart within a step, a residual can take the wrong contribution for its own](a-residual-takes-an-earlier-lifes-serial.md)
 - [A rare hidden draw could spoil a repaired microbatch](a-rare-hidden-draw-spoils-a-repair.md)
 - [A bent trainer worked if a new leader heard it first](a-new-leaders-first-voter-works.md)
@@ -525,6 +536,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: security
 
+- [`recover` and `--force` revived a spent invite](recover-revives-a-spent-invite.md)
 - [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
 - [Any member could be first with published code's settings](a-member-gives-an-editions-settings.md)
@@ -597,6 +609,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [`recover` could exhaust a coordinator's memory](recover-may-exhaust-a-coordinators-memory.md)
 - [In the sandbox, a trainer that answered late lost its reply](a-late-answer-loses-its-reply-in-the-sandbox.md)
 - [A hand-in on first weights could crash a peer that had no seat](a-seatless-hand-in-crashes-its-peer.md)
 - [An RWKV was cut, and crashed in its first microbatch](a-cut-rwkv-crashes.md)
@@ -648,6 +661,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [Older coordinators took the majority, and exited](older-coordinators-take-the-majority-and-exit.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [An edition waits for a stage of one, though other stages have peers to spare](no-peer-moves-to-a-stage-of-one-at-a-halt.md)
 - [A trainer that waited for a step's result slept through a new edition](a-wait-for-a-result-outlasts-an-edition.md)
@@ -794,6 +808,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [An older plan's sums committed after `recover`](an-older-plans-sums-commit-after-recover.md)
+- [A plain `resize` readmitted shed coordinators](a-plain-resize-readmits-shed-coordinators.md)
+- [`rekey` disowned code that a recovery had not got back](rekey-disowns-code-that-is-missing.md)
 - [A disk that is full for a moment can abort a step](a-briefly-full-disk-aborts-a-step.md)
 - [At true size, a stage of two waits for the archive, and step 1 aborts](a-first-step-waits-for-the-archives-states.md)
 - [A short absence leaves another stage with one worker](a-short-absence-leaves-a-stage-of-one.md)
