@@ -29,7 +29,10 @@ Only the last of each table was built.
 | Count those as trained | A rewind brings every row forward. |
 | A rewind takes the place back too | The batch that caused a spike would come again. |
 | Every source skips the whole count | A source that begins late loses samples that nobody has tried. |
-| **A list of gaps** | Exactly the tried samples are skipped. A row amid a failed step stays, or its first samples would be tried for ever. Beyond 64 gaps the two oldest become one, which delays a row between them by the first. |
+| Each source skips just what was tried of it | That depends on the rows over the given-up span, so an organiser could not change those after a rewind. |
+| **A list of gaps, which delay the rows** | As many samples are skipped as were tried, by the row that is then in force. So after a rewind across a row, that row's given-up samples come again, to a model that has not had them. A row amid a failed step stays, or its first samples would be tried for ever. |
+
+At first the two oldest gaps became one beyond 64. A model testing this from outside showed that this moves a past row, so that a source repeats samples. Now what is skipped beyond 256 gaps delays nothing.
 
 Samples are tried four times, with waits of 0, 1 and 2 s that go on doubling up to half the deadline. An abort counts only if the step was computed, and not if its edition has never made a step, unless two workers refused one microbatch.
 

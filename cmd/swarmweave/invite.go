@@ -30,6 +30,7 @@ type inviteCommand struct {
 	Person  *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one voice and one credit, and can be revoked together."`
 	Persons string  `xor:"holder" env:"-" type:"path" placeholder:"FILE" help:"Print a CSV table, with such an invite for each name in this file: one on each line, or a table's --column."`
 	Column  string  `env:"-" placeholder:"HEADER" help:"The column of --persons that has the names, if it is a CSV file. The others are printed too."`
+	Quoting *bool   `env:"-" negatable:"" help:"Whether quotation marks enclose the cells of a TSV file that can be read in both ways."`
 	// Off by default in production, as it voids bans and majorities. Turn it on among people whom you trust. There is no gain
 	// to measure (journal/810-one-person-one-voice.md).
 	Shared bool `help:"Without a person, print one invite for anybody, as a trial does by default. Each machine that joins with it has a voice, and can return after a ban."`
@@ -120,7 +121,7 @@ func (c *inviteCommand) readList() (namelist.List, error) {
 	if err != nil {
 		return namelist.List{}, err
 	}
-	return namelist.Read(data, c.Column)
+	return namelist.Read(data, c.Column, c.Quoting)
 }
 
 // codeKey is the one that the folder trusts, or zero for the run's own.

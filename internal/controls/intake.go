@@ -15,8 +15,8 @@ import (
 const (
 	// The samples of a step that has aborted so often may be the cause, and are skipped. The last tries follow a wait.
 	mostTries = 4
-	// Every task of a pipeline lists them.
-	mostGaps = 64
+	// Every task of a pipeline lists them. What is skipped beyond so many delays nothing.
+	mostGaps = 256
 )
 
 // Plans gives the one that is in force for a step.
@@ -87,7 +87,7 @@ func IntakeAfter(run *pb.Settings, before *pb.Intake, r *pb.Receipt, kept *pb.In
 	case r.Rollback() == nil && mayBeTheData(r, hasTrained):
 		if t.Tries++; t.Tries == mostTries {
 			// What is due amid these microbatches stays where it is, or some of them would come again.
-			t.Skipped, t.Gaps, t.Tries = t.Skipped+size, withGap(t.Gaps, t.Microbatches+size, size), 0
+			t.Skipped, t.Gaps, t.Tries = t.Skipped+size, withGap(before, t.Microbatches+size, size), 0
 		}
 	}
 	if r.Rollback() != nil && kept != nil {
@@ -95,7 +95,7 @@ func IntakeAfter(run *pb.Settings, before *pb.Intake, r *pb.Receipt, kept *pb.In
 		t.Before, t.Steps, t.Weight, t.Tries = kept.Before, kept.Steps, kept.Weight, 0
 		t.Microbatches, t.Lost, t.Skipped = t.Microbatches-givenUp, kept.Lost, t.Skipped+givenUp
 		if byPlace && givenUp > 0 {
-			t.Gaps = withGap(t.Gaps, t.Microbatches, givenUp)
+			t.Gaps = withGap(before, t.Microbatches, givenUp)
 		}
 	}
 	return t
@@ -108,20 +108,23 @@ func mayBeTheData(r *pb.Receipt, hasEditionTrained bool) bool {
 	return r.Key != nil && cause != step.Cancelled && (hasEditionTrained || cause == step.RefusedTwice)
 }
 
-// withGap adds one that takes in all which are no earlier.
-func withGap(gaps []*pb.Gap, from, microbatches uint64) []*pb.Gap {
-	var earlier []*pb.Gap
-	for _, gap := range gaps {
-		if gap.From < from {
-			earlier = append(earlier, gap)
+// withGap gives an intake's gaps and one more, which takes in all that are no earlier.
+// No gap may move what the model has already reached, or a source of a mixture would go back.
+func withGap(t *pb.Intake, from, microbatches uint64) (gaps []*pb.Gap) {
+	unlisted := t.Skipped
+	for _, gap := range t.Gaps {
+		unlisted -= gap.Microbatches
+	}
+	added := &pb.Gap{From: from + unlisted, Microbatches: microbatches}
+	for _, gap := range t.Gaps {
+		if gap.From < added.From {
+			gaps = append(gaps, gap)
 		} else {
-			microbatches += gap.Microbatches
+			added.Microbatches += gap.Microbatches
 		}
 	}
-	gaps = append(earlier, &pb.Gap{From: from, Microbatches: microbatches})
-	if len(gaps) > mostGaps {
-		gaps[1] = &pb.Gap{From: gaps[1].From, Microbatches: gaps[0].Microbatches + gaps[1].Microbatches}
-		gaps = gaps[1:]
+	if len(gaps) < mostGaps {
+		gaps = append(gaps, added)
 	}
 	return gaps
 }

@@ -148,3 +148,27 @@ func TestAnUpgradedRunGoesOnWithItsNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestNoGapMovesWhatTheModelHasReached(t *testing.T) {
+	placeOf := func(due uint64, gaps []*pb.Gap) uint64 {
+		place := due
+		for _, gap := range gaps {
+			if gap.From <= due {
+				place += gap.Microbatches
+			}
+		}
+		return place
+	}
+	p := newPipe(true, wire.Level11)
+	for round := range 2 * mostGaps {
+		p.decide("", nil)
+		kept, reached := p.last.Step, p.ahead(1).Place
+		p.decide("", nil)
+		p.decide(step.Cancelled, &pb.Rollback{ToStep: kept, AtStep: kept + 2})
+		for due := uint64(0); placeOf(due, reached.Gaps) < reached.First; due += 7 {
+			if was, is := placeOf(due, reached.Gaps), placeOf(due, p.last.Intake.Gaps); is != was || len(p.last.Intake.Gaps) > mostGaps {
+				t.Fatalf("rewind %d moves what was due at %d from %d to %d", round, due, was, is)
+			}
+		}
+	}
+}

@@ -29,16 +29,17 @@ type row struct {
 }
 
 // Read takes a table whose header has this column, or without a column one name on each line.
-func Read(data []byte, column string) (list List, err error) {
+// Quoting says whether quotation marks enclose the cells of a TSV. If it is nil, the file must show that.
+func Read(data []byte, column string, quoting *bool) (list List, err error) {
 	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(string(data))
 	if err != nil || strings.ContainsRune(text, utf8.RuneError) || strings.Contains(text, "\x00") {
 		return list, errors.New("it is not text in UTF-8: save it as that, or as CSV UTF-8")
 	}
 	if column == "" {
 		list, err = readLines(text)
 	} else {
-		list, err = readTable(text, column)
+		list, err = readTable(text, column, quoting)
 	}
 	if err != nil {
 		return list, err

@@ -28,7 +28,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"Sign-ups;\n;\n\"Name \";mail\nLovelace, Ada;a@b\nZoë\n": "name",
 		testkit.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("x\tname\r\n\tLovelace, Ada\r\n\tZoë")): "Name",
 	} {
-		list, err := Read([]byte(text), column)
+		list, err := Read([]byte(text), column, nil)
 		if persons, _ := invited(list); err != nil || !slices.Equal(persons, []string{"Lovelace, Ada", "Zoë"}) {
 			t.Errorf("%q gives %q (%v)", text, persons, err)
 		}
@@ -40,21 +40,33 @@ func TestEachPersonOfATableIsFoundInItsColumn(t *testing.T) {
 		"Time;Name;What may we show?\n9:00;Ada;GPU, name\n9:05;Ben;GPU, country\n9:30;Cleo;GPU, town\n",
 		"Volunteers, name, town\nName|Mail\nAda|a\nBen|b\nCleo|c\n",
 		"\tName\n0\tAda\n1\tBen\n2\tCleo\n",
-		"Name\tNotes\nAda\t\"Always on\nBen\tNone\nCleo\tAn iMac 27\"\n",
+		"\ufeffName,Mail\nAda,a\n\ufeffName,Mail\nBen,b\nCleo,c\n",
 		"Name\tNotes\nAda\nBen\tAn iMac 27\"\nCleo\tNone\n",
 		"Name\tNotes\nAda\t\"Two\nlines\"\n\"Ben\"\t\"27\"\"\"\nCleo\n",
 		"Name\n\u202aAda\u202c\nBen\u200b\n\ufeffCleo\n",
 	} {
-		list, err := Read([]byte(text), "Name")
+		list, err := Read([]byte(text), "Name", nil)
 		if persons, _ := invited(list); err != nil || !slices.Equal(persons, []string{"Ada", "Ben", "Cleo"}) {
 			t.Errorf("%q gives %q (%v)", text, persons, err)
 		}
 	}
 }
 
+func TestATSVThatCanBeReadInTwoWaysNeedsTheFlag(t *testing.T) {
+	text := []byte("Name\tNotes\nAda\t\"Always on\nBen\tAn iMac 27\"\n")
+	if _, err := Read(text, "Name", nil); err == nil || !strings.Contains(err.Error(), "--no-quoting") {
+		t.Errorf("without the flag it gives %v", err)
+	}
+	for quoting, want := range map[bool][]string{true: {"Ada"}, false: {"Ada", "Ben"}} {
+		if persons, _ := invited(testkit.Must(Read(text, "Name", &quoting))); !slices.Equal(persons, want) {
+			t.Errorf("with quoting %v it invites %q", quoting, persons)
+		}
+	}
+}
+
 func TestNamesInOtherScriptsAreKeptAsTheyAre(t *testing.T) {
 	names := []string{"สมชาย ตัวอย่างเจริญสุขใจดี", "Примерова Александра Константиновна", "علی\u200cرضا نمونه\u200cزاده"}
-	list, err := Read([]byte(strings.Join(names, "\n")), "")
+	list, err := Read([]byte(strings.Join(names, "\n")), "", nil)
 	if persons, _ := invited(list); err != nil || !slices.Equal(persons, names) {
 		t.Errorf("it gives %q (%v)", persons, err)
 	}
@@ -72,20 +84,20 @@ func TestAListThatMayMeanSomethingElseIsRefused(t *testing.T) {
 		{"name,mail\n,a@b", "name", "line 2"},
 		{"name,mail\nLovelace, Ada,a@b", "name", "more cells"},
 		{"name\n\"Ada\nBo", "name", "quotes"},
-		{"name\tnote\nAda\t\"On\nBo\nCy\t27\"\n", "name", "line 3"},
+		{"name\tnote\nAda\t\"On\nBo\nCy\t27\"\n", "name", "line 2"},
 		{"name\nwho;mail\nAda;a@b", "name", "more cells"},
 		{"a,name,b;name\n1,Ada,2;Bo", "name", "rename"},
 		{"Ada\nA\u200cda", "", "lines 1 and 2"},
 		{strings.Repeat("я", 65), "", "64 characters"},
 	} {
-		if _, err := Read([]byte(c[0]), c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {
+		if _, err := Read([]byte(c[0]), c[1], nil); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gives %v, want %q", c[0], err, c[2])
 		}
 	}
 }
 
 func TestOtherColumnsStayAndNoFormulaDoes(t *testing.T) {
-	persons, written := invited(testkit.Must(Read([]byte("name;mail\n=C3;a@b\n"), "name")))
+	persons, written := invited(testkit.Must(Read([]byte("name;mail\n=C3;a@b\n"), "name", nil)))
 	if written != "name,mail,invite\n'=C3,a@b,I\n" || persons[0] != "=C3" {
 		t.Errorf("it invites %q, and writes %q", persons, written)
 	}

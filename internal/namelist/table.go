@@ -20,11 +20,11 @@ type reading struct {
 }
 
 // readTable takes the separator under which the most rows are as wide as the header.
-func readTable(text, column string) (List, error) {
+func readTable(text, column string, quoting *bool) (List, error) {
 	isColumn := func(cell string) bool { return identity.Alike(cell, column) }
 	var readings []reading
 	for _, separator := range ",;\t|" {
-		rows, fault := readRows(text, separator)
+		rows, fault := readRows(text, separator, quoting)
 		if header := slices.IndexFunc(rows, func(r row) bool { return slices.ContainsFunc(r.cells, isColumn) }); header >= 0 {
 			readings = append(readings, reading{separator, rows[header:], fault})
 		}
@@ -71,7 +71,7 @@ func (r reading) list(isColumn func(string) bool) (List, error) {
 		return list, fmt.Errorf("two columns are called %q: rename one", list.header[list.column])
 	}
 	if r.fault != nil {
-		return list, fmt.Errorf("%w: mend its quotes, or save it again from a spreadsheet, as CSV", r.fault)
+		return list, r.fault
 	}
 	for _, one := range r.rows[1:] {
 		cells := append(one.cells, make([]string, r.width())...)
@@ -84,15 +84,29 @@ func (r reading) list(isColumn func(string) bool) (List, error) {
 }
 
 // readRows gives rows beside a fault too, as they tell whether the separator is the right one.
-func readRows(text string, separator rune) ([]row, error) {
+func readRows(text string, separator rune, quoting *bool) ([]row, error) {
 	rows, fault := readQuoted(text, separator, false)
-	if separator == '\t' && (fault != nil || slices.ContainsFunc(rows, swallowsRows)) {
-		return readTabs(text) // TSV has no quoting, though spreadsheets save it with that
+	if separator == '\t' { // TSV has no quoting, though spreadsheets save it with that
+		bare, doubt := readTabs(text)
+		switch swallower := slices.IndexFunc(rows, swallowsRows); {
+		case quoting != nil && *quoting:
+		case quoting != nil:
+			return bare, nil
+		case fault != nil:
+			return bare, doubt
+		case swallower >= 0:
+			return bare, inDoubt(rows[swallower].line)
+		}
 	}
 	if fault != nil {
 		rows, _ = readQuoted(text, separator, true)
+		return rows, fmt.Errorf("%w: mend its quotes, or save it again from a spreadsheet", fault)
 	}
-	return rows, fault
+	return rows, nil
+}
+
+func inDoubt(line int) error {
+	return fmt.Errorf("a quotation mark in line %d may begin a cell of several lines: give --quoting if it does, or --no-quoting if each line is a person's", line)
 }
 
 func swallowsRows(r row) bool {
@@ -119,7 +133,7 @@ func readTabs(text string) (rows []row, fault error) {
 	for i, line := range strings.Split(text, "\n") {
 		one := row{i + 1, strings.Split(line, "\t")}
 		if opener.line > 0 && fault == nil && len(one.cells) != len(opener.cells) && !isBlank(one.cells) {
-			fault = fmt.Errorf("line %d may be a row, or the rest of a quoted cell of line %d", one.line, opener.line)
+			fault = inDoubt(opener.line)
 		}
 		if slices.ContainsFunc(one.cells, func(cell string) bool { return strings.HasPrefix(cell, `"`) && strings.Count(cell, `"`)%2 == 1 }) {
 			opener = one

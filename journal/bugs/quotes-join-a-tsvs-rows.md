@@ -12,4 +12,4 @@
 
 **Test.** `test_a_tsv_has_quoting_only_if_it_shows_that` and `TestEachPersonOfATableIsFoundInItsColumn`.
 
-**Cost.** `shard` asks for `--quoting` or `--no-quoting` where both readings fit.
+**Cost.** Both commands ask for `--quoting` or `--no-quoting` where both readings fit.

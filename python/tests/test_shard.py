@@ -115,13 +115,14 @@ def test_every_form_gives_the_same_documents(packed, monkeypatch, name):
 
 # A last token that fills no sample is dropped, so each text is followed by this one.
 LAST = "The end."
+NINE = "2\tNo.\n" * 9
 TABLES = {
-    "open.tsv": ('1\t"Come in\n2\tNo.\n3\tShut it."\n', ['"Come in', "No.", 'Shut it."']),
-    "gap.tsv": ('1\t"Come in\n\n2\tNo.\n3\tShut it."\n', ['"Come in', "No.", 'Shut it."']),
+    "open.tsv": (f'1\t"Come in\n{NINE}3\tShut it."\n', ['"Come in', *["No."] * 9, 'Shut it."']),
+    "gap.tsv": (f'1\t"Come in\n\n{NINE}3\tShut it."\n', ['"Come in', *["No."] * 9, 'Shut it."']),
     "unclosed.tsv": ('1\t"Come in\n2\tNo.\n', ['"Come in', "No."]),
     "speech.tsv": ('1\t"Stop," she said.\n2\t"Why?"\n', ['"Stop," she said.', '"Why?"']),
     "inches.tsv": ('1\tA 27" screen\n2\t"Why?"\n', ['A 27" screen', '"Why?"']),
-    "tabs.csv": ('1\t"Come in\n2\tShut it."\n', ['"Come in', 'Shut it."']),
+    "tabs.csv": ('1\t"Stop," she said.\n', ['"Stop," she said.']),
     "pandas.tsv": ('1\t"""Stop,"" she said."\n2\t"Why?"\n', ['"Stop," she said.', "Why?"]),
     "code.tsv": ('1\t"def f():\n\treturn 1"\n', ["def f():\n\treturn 1"]),
     "other-cell.tsv": ('"1"\tone\n2\t"two\n\nlines"\n', ["one", "two\n\nlines"]),
@@ -141,6 +142,7 @@ CELLS = {
     "aligned.csv": ("text  , id\none   , 1\nthree , 2\n", ["one", "three"]),
     "indented.csv": ('id,text\n1,  one\n2," ""two"" "\n', ["  one", ' "two" ']),
     "returns.csv": ('id,text\r\n1,"10%\r20%\r\ndone"\r\n', ["10%\r20%\r\ndone"]),
+    "name.csv": ('"Name, in full",text\n1,  one\n', ["  one"]),
     "mac.csv": ("id,text\r1,one\r2,two\r", ["one", "two"]),
 }
 
@@ -218,6 +220,8 @@ REFUSED = {
     "empty.jsonl.gz": (b"", "cannot be unpacked"),
     "flipped.parquet": (as_parquet(text=TEXTS).replace(b"second", b"secund", 1), "checksum"),
     "either.tsv": (b'id\ttext\n1\t"Why?"\n', "--no-quoting .* or --quoting"),
+    "steps.tsv": (b'id\ttext\n1\t"Steps:\n1.\tMix"\n', "--no-quoting .* or --quoting"),
+    "belied.tsv": (b'id\ttext\n1\t27"\n2\t"A ""b"" c"\n', "--no-quoting .* or --quoting"),
     "spaces.csv": (b'id,text\n1, "one"\n', "a space before it"),
     "twice.csv": (b"text,text\na,b\n", "two columns"),
     "rows.txt": (b"- id: 1\n  text: one\n- id: 2\n  text: two\n", "YAML"),

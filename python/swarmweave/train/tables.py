@@ -2,6 +2,7 @@
 
 import csv
 import itertools
+import re
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import PurePath
@@ -10,7 +11,9 @@ from ..errors import Error
 
 FIELD_CHARACTERS = (1 << 31) - 1  # csv refuses long fields otherwise
 LOOK_AHEAD_LINES = 100_000  # for the end of a quoted cell
+FEW_ROWS = 8  # a quoted cell may have so many lines that look like the table's rows
 QUOTE, TAB, BYTE_ORDER_MARK = '"', "\t", "\ufeff"
+_QUOTED = re.compile(r'"(?:[^"]|"")*"')
 
 
 @dataclass(frozen=True)
@@ -38,11 +41,13 @@ class Table:
         if len(places[self._delimiter]) > 1:
             raise Error(f"two columns of {path} are called {column!r}: rename one")
         self._place = places[self._delimiter][0]
-        self._pads_starts = f"{self._delimiter} " in header and self._delimiter != TAB
-        self._pads_ends = f" {self._delimiter}" in header and self._delimiter != TAB
+        bare = _QUOTED.sub("name", header)
+        self._pads_starts = f"{self._delimiter} " in bare and self._delimiter != TAB
+        self._pads_ends = f" {self._delimiter}" in bare and self._delimiter != TAB
 
     def texts(self, lines: Iterator[str], quoting: bool | None) -> Iterator[str | Flaw | None]:
         """Gives each row's text, or None if the row is blank or repeats the header, as after `cat`."""
+        is_told = quoting is not None
         if quoting is None and (self._delimiter != TAB or self._header.startswith(QUOTE)):
             quoting = True
         while quoting is None and (line := next(lines, "")):
@@ -50,7 +55,16 @@ class Table:
                 lines = itertools.chain(ahead, lines)
             else:
                 yield self._text(self._split(line))
-        yield from map(self._text, self._quoted_rows(lines) if quoting else map(self._split, lines))
+        rows = self._quoted_rows(lines) if quoting else map(self._split if is_told else self._split_bare, lines)
+        yield from map(self._text, rows)
+
+    def _split_bare(self, line: str) -> list[str]:
+        """Doubled marks in a quoted cell belie an earlier sign that there is no quoting."""
+        cells = self._split(line)
+        for cell in cells if 2 * QUOTE in line else ():
+            if QUOTE in cell[1:-1] and _QUOTED.fullmatch(cell):
+                raise self._in_doubt(line)
+        return cells
 
     def _split(self, line: str) -> list[str]:
         return line.rstrip("\r\n").split(self._delimiter)
@@ -88,12 +102,15 @@ class Table:
         are_rows = 2 * sum(len(each) == len(row) and bool(each[0] or not cells[0]) for each in further) >= len(further)
         if len(cells) != len(row) or not are_rows or (len(ahead) == 1 and QUOTE in "".join(row)):
             return True
-        if len(ahead) > 1 and len(row) > 1:
+        if len(further) > FEW_ROWS and len(row) > 1:
             return False
-        if row[self._place] == cells[self._place]:
+        if not further and row[self._place] == cells[self._place]:
             return None
-        raise Error(
-            f"{self._path} has the cell {cells[self._place]!r:.60}, which can be read in two ways: give --no-quoting "
+        raise self._in_doubt(line)
+
+    def _in_doubt(self, line: str) -> Error:
+        return Error(
+            f"{self._path} has the row {line!r:.80}, which can be read in two ways: give --no-quoting "
             "if its quotation marks are part of the text, or --quoting if a spreadsheet or pandas has added them"
         )
 
