@@ -369,3 +369,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [What the races found](961-what-the-races-found.md)
 - [Why the conductor stays large](925-why-the-conductor-stays-large.md)
 - [Two computers bear the weights out](1010-two-computers-bear-the-weights-out.md)
+- [Tables that can be read two ways](1040-tables-that-can-be-read-two-ways.md)
+- [The ledger counts the data](1041-the-ledger-counts-the-data.md)

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/ledger/chronicle"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -170,5 +171,16 @@ func TestNoGapMovesWhatTheModelHasReached(t *testing.T) {
 				t.Fatalf("rewind %d moves what was due at %d from %d to %d", round, due, was, is)
 			}
 		}
+	}
+}
+
+func TestAnUpgradedPipelineTriesItsSamplesAgain(t *testing.T) {
+	testkit.KnownBug(t, "an-older-pipeline-uses-its-data-up", "passed over")
+	p := newPipe(false, 0)
+	p.decide("", nil)
+	p.replan(func(c *pb.Controls) { c.Level = wire.Level11 })
+	p.decide(step.NoWorker, nil)
+	if p.figures.PassedOver > 0 {
+		t.Errorf("one abort has passed over %d microbatches", p.figures.PassedOver)
 	}
 }

@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [In a pipeline that 0.3.0 began, aborts still use samples up](an-older-pipeline-uses-its-data-up.md)
 - [Two failures on an overloaded machine are not traced](two-failures-under-load-are-not-traced.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
@@ -56,6 +57,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [`shard` dropped the later streams of an xz or bzip2 file](later-streams-are-dropped.md)
 - [A restored ledger passed for proved](a-restored-ledger-passes-for-proved.md)
 - [Newcomers began a restored run anew](an-early-backup-recovers-nothing-beside-newcomers.md)
 - [A used force held again after a restore](a-used-force-holds-again-after-a-restore.md)
@@ -207,6 +209,17 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [Quotation marks joined a TSV's rows](quotes-join-a-tsvs-rows.md)
+- [`shard` packed a damaged Parquet page, and refused text that was stored as bytes](parquets-checksums-are-not-read.md)
+- [`shard` changed a CSV's cells, or refused the file for one byte](a-csvs-cells-are-changed.md)
+- [`shard` packed YAML named `.txt`, or any unknown format from a pipe, as prose](yaml-passes-for-prose.md)
+- [`invite --persons` took the wrong column, and refused names in other scripts](invites-go-to-the-wrong-column.md)
+- [A pipeline's aborted steps used their samples up](aborted-steps-use-up-the-data.md)
+- [A rewind brought a mixture's rows and the batch's growth forward, or stopped the run](a-rewind-moves-the-schedules.md)
+- [A new batch size moved a data-parallel mixture's rows](a-new-batch-moves-the-mixture.md)
+- [A refused edition barred later ones, or reordered a source](a-refused-edition-leaves-a-trace.md)
+- [An export lost its rotary base for readers that had loaded the first model rightly](an-export-loses-its-rotary-base.md)
+- [A NaN in one microbatch lost a step's held-out ones](a-nan-spoils-the-held-out-microbatches.md)
 - [`recover` ran steps under replaced plans](recover-runs-steps-under-replaced-plans.md)
 - [`recover` brought a refuted checkpoint back](recover-brings-a-refuted-checkpoint-back.md)
 - [An old ledger ordered its old code](an-old-ledger-orders-its-old-code.md)
@@ -609,6 +622,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [A data-parallel mixture's 33rd source ended every trainer](a-33rd-source-ends-the-trainers.md)
+- [A run from another optimizer's export ended every trainer](another-optimizers-export-ends-the-trainers.md)
 - [`recover` could exhaust a coordinator's memory](recover-may-exhaust-a-coordinators-memory.md)
 - [In the sandbox, a trainer that answered late lost its reply](a-late-answer-loses-its-reply-in-the-sandbox.md)
 - [A hand-in on first weights could crash a peer that had no seat](a-seatless-hand-in-crashes-its-peer.md)
@@ -661,6 +676,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A server that trickled held a trainer for good](a-slow-server-holds-a-trainer.md)
+- [Muon took 13 s a layer on a processor without AVX-512](muon-crawls-without-avx-512.md)
 - [Older coordinators took the majority, and exited](older-coordinators-take-the-majority-and-exit.md)
 - [A hung script is never restarted](a-hung-script-is-never-restarted.md)
 - [An edition waits for a stage of one, though other stages have peers to spare](no-peer-moves-to-a-stage-of-one-at-a-halt.md)

@@ -156,7 +156,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - `model`, `revision`: required, `"main"`: A folder, or a name on Hugging Face. For a hub model, `init` adds its commit as a missing `revision`, and saves a `config-*.json` beside the file. With that, volunteers need no hub, even for a gated model. An archive still fetches the tokenizer.
 - `optimizer`: `"adamw"`: `"muon"` gives Muon the hidden matrices, and AdamW the rest, stacked experts too. One rate suits both. It needs torch 2.9.
 - `embedding_rate`, `head_rate`: `learning_rate`: Rates of their own. From scratch, try 0.03 and 0.006. A tied head goes by `head_rate`. A run cannot gain or lose one.
-- `growth`: With `[[1e9, 8], [5e9, 16]]`, a step has 8 microbatches until 1e9 tokens, 16 until 5e9, and then `microbatches`. A pipeline goes by its steps' numbers, so also counts those that aborted or were rewound.
+- `growth`: With `[[1e9, 8], [5e9, 16]]`, a step has 8 microbatches until 1e9 tokens, 16 until 5e9, and then `microbatches`. Steps that aborted or were rewound do not count.
 - `tokens`, `warmup_tokens`, `decay_tokens`: Each stands for its setting in steps, at this file's sizes of steps, and the rate then follows the tokens. After a change of those sizes, give steps.
 - `stretch`: 1: So many neighbouring samples stay together, and take one request. For a URL, `init` sets up to 16, which leaves a step 32 stretches at least. To change it is to change the seed.
 - The loss has what the model adds to its own, such as its routers' balancing term. A pipeline refuses such a model. Its volunteers build only their own stages.
@@ -165,6 +165,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
   Bad records are skipped and counted. A file is refused if half of its records, or of its first thousand, are bad.
 - Each comes with up to 416 bytes that prove it against `index.json`. One that stays damaged for 30 s ends the trainer, with its shard's name.
   A server's other errors are outlasted for 15 minutes, or 30 s if it has yet to give a sample, and its rate limit for ever. A SOCKS proxy works only under `swarmweave volunteer`.
+- A rewind across a mixture's row skips samples by the earlier row, so the later row's given-up ones come again. A run of one stage takes 128 sources.
 - To change a mixture, add a row, and any new source at the end. Each source goes on where it was: a pipeline refuses a row that is in the past, and a data-parallel trainer skips only what it had been dealt, as at any restart. The held-out loss is over all sources' samples.
   Other data in place of one source begins with a whole pass. A pipeline then keeps one order for all that data's epochs.
 
@@ -332,7 +333,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 
 - Steps count from 1. An `input` is an absolute path, and a weight of 0 needs none. Add the `loss` to a gradient: the guard judges by it. The step's `learning_rate`, and the `weight_left` for all later steps, go into the history and give the finishing date.
 - The first hand-in for a step stands. Give your input a name, as in `"names":["a1"]`: it is in the average if a reply for that step lists it as `counted`. A reply says `unnamed` if an earlier input counts whose names the peer lacks. In a coded run, a restarted peer cannot take its earlier one up.
-- A `deal` may give a `description` of how numbers become samples, which must be the run's first for its `dataset`. Each may have 200 bytes. A run may have 32 datasets, and each is numbered by itself.
+- A `deal` may give a `description` of how numbers become samples, which must be the run's first for its `dataset`. Each may have 200 bytes. A run may have 256 datasets, and each is numbered by itself.
 - In a volunteer's sandbox, name only files in `/dev/shm` or your own folders. An `output` that is not the `input` is ignored there.
 - A stage takes the first recipe that it is given. Any other must be equal, but for settings that it lists as `implied`. After a refusal the peer leaves the run, until a recipe is accepted.
 - The first `average` or `pipeline` fixes them, once three members have them or a deadline has passed. Until then a request may be `stale`.

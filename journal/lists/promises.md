@@ -279,7 +279,7 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P164. Guard: the figures for bad and honest peers. [benchmarks: The guard]
 - P165. Client: `steps` counts only committed updates, and a parameter that no member used gets none. [pytorch: Data-parallel]
 - P166. Client: `step` waits only for a copy when saving, and one of the last trainers waits at exit until the archive has the last step. [pytorch: Saving, When something goes wrong]
-- P167. Client: a recipe may have 50,000 tensors and 1 MiB compressed, and a run 100,000 tensors and 32 datasets. [local-api: The recipe, Requests]
+- P167. Client: a recipe may have 50,000 tensors and 1 MiB compressed, and a run 100,000 tensors and 256 datasets. [local-api: The recipe, Requests]
 - P168. Operator: `--learning-rate-factor` multiplies the scheduler's rate, and replaces the last factor. [operating: Pause, stop and change a run]
 - P169. Operator: `init --weights` starts a new run from an export, with its optimizer's state. [pytorch: The first weights]
 
