@@ -9,7 +9,7 @@ import (
 // Evidence is what is known of a stage's state. All but the file may be missing.
 type Evidence struct {
 	File *pb.Snapshot
-	// Disputes are the ledger's. Those of steps that the rollbacks have given up are void.
+	// Disputes are the ledger's.
 	Disputes  []*pb.Checkpoints_Dispute
 	Rollbacks Rollbacks
 
@@ -26,7 +26,7 @@ func (e Evidence) Doubt() string {
 		return "the archive's own script has computed other weights than the volunteers did"
 	}
 	for _, d := range e.Disputes {
-		if d.Stage == e.File.Stage && d.BorneOutStep < e.File.Step && !e.Rollbacks.Undid(d.Step) {
+		if d.Stage == e.File.Stage && d.BorneOutStep < e.File.Step && !e.isVoid(d) {
 			return fmt.Sprintf("%s, so all after step %d is in doubt", causeOf(d), d.BorneOutStep)
 		}
 	}
@@ -45,6 +45,14 @@ func (e Evidence) Doubt() string {
 		return "the archive's script has yet to bear it out (keep the archive running until `swarmweave status` names that step)"
 	}
 	return ""
+}
+
+// isVoid wants a rewind to have taken all of a harm's steps out. An archive that has objected audits again what is left.
+func (e Evidence) isVoid(d *pb.Checkpoints_Dispute) bool {
+	if d.Cause == pb.Checkpoints_Dispute_CAUSE_UNSPECIFIED {
+		return e.Rollbacks.Undid(d.Step)
+	}
+	return e.Rollbacks.Undid(d.BorneOutStep + 1)
 }
 
 func causeOf(d *pb.Checkpoints_Dispute) string {

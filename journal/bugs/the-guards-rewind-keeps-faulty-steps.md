@@ -10,4 +10,4 @@
 
 **Fix.** It goes back before the first step that is held against any of the suspects. `status` also names the later step, which will do if none is at fault. It costs nothing.
 
-**Test.** `TestALossThatKeepsRisingBesideASuspectIsHarm`.
+**Tests.** `TestTheLastGoodStepIsJustBeforeAFaultThatTheLossShowsLater`, `TestALossThatKeepsRisingBesideASuspectIsHarm`.

@@ -42,6 +42,16 @@ func withFault(t *testing.T, factor float32) *stage {
 	return s
 }
 
+func TestTheLastGoodStepIsJustBeforeAFaultThatTheLossShowsLater(t *testing.T) {
+	const sound = turn - 15
+	s := newStage(t, 4, 4, 4, 4)
+	s.learn(sound, rising, rising)
+	s.volunteers[0].gradient = times(-1)
+	if harms := s.learn(35, rising, rising); len(harms) != 1 || harms[0].GoodStep > sound+2 || harms[0].GoodStep < sound-4 {
+		t.Errorf("after %d sound steps it finds %v", sound, harms)
+	}
+}
+
 func TestALossThatKeepsRisingBesideASuspectIsHarm(t *testing.T) {
 	negated := func(steps float64) float64 { return -10 * rising(steps) }
 	for name, c := range map[string]struct {

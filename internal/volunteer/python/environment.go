@@ -113,8 +113,8 @@ func (i Installer) install(ctx context.Context, into Environment, requirements, 
 
 // ownersSettings is the file of uv's that may name the owner's mirror, or is empty.
 func ownersSettings() string {
-	config, _ := os.UserConfigDir() // without it, the other two remain
-	for _, path := range []string{os.Getenv("UV_CONFIG_FILE"), filepath.Join(config, "uv", "uv.toml"), "/etc/uv/uv.toml"} {
+	config, _ := os.UserConfigDir() // without it, the others remain
+	for _, path := range []string{os.Getenv("UV_CONFIG_FILE"), filepath.Join(config, "uv", "uv.toml"), "/etc/xdg/uv/uv.toml", "/etc/uv/uv.toml"} {
 		if filepath.IsAbs(path) && exists(path) {
 			return path
 		}
