@@ -118,18 +118,17 @@ def _dealt(job: Job, peer: Peer, trained_tokens: Callable[[], float]) -> Iterato
 
 def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
     settings, place = job.settings, Place(0)  # that of the latest task
-    unchecked: int | None = None
 
     @functools.lru_cache(KEPT_MICROBATCHES)
     def fetch(number: int, gaps: tuple[tuple[int, int], ...]) -> Future[torch.Tensor]:
         return in_background(lambda: job.microbatch(number, gaps))
 
     def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
-        nonlocal place, unchecked
+        nonlocal place
         place = stage.place(step)
-        if unchecked is not None:
-            past.check_mixture(unchecked, place)
-            unchecked = None
+        if forerunners := list(unchecked):
+            past.check_mixture(forerunners, place)
+            unchecked.clear()
         tokens = fetch(place.first + microbatch, place.gaps).result()
         return {"input_ids": tokens}, tokens
 
@@ -153,7 +152,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
     (past := Past(job, peer, stage.part, built[-1])).check_step_size()
     job.reshuffles = not past.has_later_data()
     # The edition of the last update, if ours is to take over from it. Only a step's tasks tell the place in the data.
-    unchecked = stage.part.edition if stage.steps and stage.part.edition != peer.edition else None
+    unchecked = past.forerunners(stage.part.edition) if stage.steps and stage.part.edition != peer.edition else []
     planned = {settings.microbatches, *(count for _, count in settings.phases)}
     while stage.steps < settings.steps:
         with job.precision(device):

@@ -54,14 +54,17 @@ class Past:
                     "or give the run's length, its warm-up and its decay in steps"
                 )
 
-    def check_mixture(self, last_edition: int, place: Place) -> None:
-        """Refuses an edition in which a source of a mixture would not go on from the sample that it has come to.
+    def forerunners(self, last_edition: int) -> list[dict[str, str]]:
+        """Gives the differences of the last update's edition. After a rewind, another may have read the data further.
 
-        After a rewind, the data has been read further than under the edition of the last update.
+        It asks the peer, so call it between steps.
         """
         latest = self._run.trained.last_edition if self._run.trained else None
-        editions = [last_edition] if latest is None else [last_edition, latest]
-        if any(self._goes_on(self._differing_in(edition), place) for edition in editions):
+        return list(map(self._differing_in, [last_edition] if latest is None else [last_edition, latest]))
+
+    def check_mixture(self, forerunners: list[dict[str, str]], place: Place) -> None:
+        """Refuses an edition in which a source of a mixture would not go on from the sample that it has come to."""
+        if any(self._goes_on(earlier, place) for earlier in forerunners):
             return
         due = max([place.first - sum(size for _, size in place.gaps), *(since for since, _ in place.gaps)])
         raise Error(
