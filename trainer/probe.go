@@ -40,10 +40,12 @@ const (
 	FindingUnanswered = "unanswered"
 	// FindingAgreed lets the trainer work.
 	FindingAgreed = "agreed"
-	// FindingUndecided has it wait, and ask again.
+	// FindingUndecided has it wait, and answer again in a later step.
 	FindingUndecided = "undecided"
-	// FindingOutvoted says that more trainers agree on another answer.
+	// FindingOutvoted says that more trainers have agreed on another answer, in a step in which this one answered too.
 	FindingOutvoted = "outvoted"
+	// FindingUnjudged lets it work, as the coordinator is of a release that compares nothing.
+	FindingUnjudged = "unjudged"
 )
 
 // A Finding says how a trainer's answer stands among the others'. Rival is a peer that answers otherwise.
@@ -52,7 +54,7 @@ type Finding struct {
 	Question []byte `json:"question,omitempty"`
 	SinceMs  uint64 `json:"since_ms,omitempty"`
 	Rival    string `json:"rival,omitempty"`
-	// Again asks for the answer of a later step, as a trainer that differs waits for that.
+	// Again asks for the next step's answer, as a trainer that differs waits until both have answered in one step.
 	Again bool `json:"again,omitempty"`
 }
 

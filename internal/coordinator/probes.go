@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -79,9 +78,15 @@ func (c *Coordinator) hearProbe(ctx context.Context, from jury.Peer, probe *pb.P
 		}
 		c.probes.term, c.probes.jury = t, jury.New(now, stored)
 	}
+	current, err := c.ledger.ControlsAtHand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.probes.jury.Edition = current.GetEdition().GetNumber()
 	c.probes.jury.Strike(now, c.isRevoked)
 	finding, precedent := c.probes.jury.Hear(now, from, probe)
-	if finding.Kind == pb.Finding_KIND_UNDECIDED && c.isAloneIn(ctx, probe.Topic.GetStage(), from.ID) && c.probes.jury.StopAwaiting(probe) {
+	seats := func() []uint64 { return c.seatedIn(ctx, probe.Topic.GetStage()) }
+	if finding.Kind == pb.Finding_KIND_UNDECIDED && c.probes.jury.StopAwaiting(now, from.ID, probe, seats) {
 		finding, precedent = c.probes.jury.Hear(now, from, probe)
 	}
 	if precedent != nil {
@@ -89,23 +94,26 @@ func (c *Coordinator) hearProbe(ctx context.Context, from jury.Peer, probe *pb.P
 			c.probes.term = nil
 			return nil, err
 		}
+		if precedent.IsRestless {
+			c.log.Warn("a stage's gradients cannot be compared, as its model keeps changing with the step", "stage", probe.Topic.GetStage())
+		}
 	}
 	return finding, nil
 }
 
-// isAloneIn says whether the newest plan seats only that peer in a stage. If the ledger cannot tell, the trainer asks again.
-func (c *Coordinator) isAloneIn(ctx context.Context, stage uint32, peer uint64) bool {
+// seatedIn gives a stage's peers in the newest plan. If the ledger cannot tell it gives none, and the trainer asks again.
+func (c *Coordinator) seatedIn(ctx context.Context, stage uint32) []uint64 {
 	newest, err := c.ledger.NewestPlan(ctx)
 	if err != nil {
-		return false
+		return nil
 	}
 	plans, err := c.ledger.Plans(ctx, newest)
 	if err != nil || len(plans) == 0 || int(stage) >= len(plans[0].Stages) {
-		return false
+		return nil
 	}
 	var seated []uint64
 	for _, group := range plans[0].Stages[stage].Groups {
 		seated = append(seated, group.Peers...)
 	}
-	return slices.Equal(seated, []uint64{peer})
+	return seated
 }

@@ -176,7 +176,7 @@ type Finding struct {
 	SinceMs uint64 `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	// One that answers otherwise.
 	Rival string `protobuf:"bytes,4,opt,name=rival,proto3" json:"rival,omitempty"`
-	// A trainer that differs waits for its answer of a later step.
+	// A trainer that differs waits until both have answered in one step, so this one is to answer in its next.
 	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -252,9 +252,11 @@ type Precedent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Probe *Probe                 `protobuf:"bytes,1,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Whose it is.
-	Peer          uint64 `protobuf:"varint,2,opt,name=peer,proto3" json:"peer,omitempty"`
-	Person        uint64 `protobuf:"varint,3,opt,name=person,proto3" json:"person,omitempty"`
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Peer   uint64 `protobuf:"varint,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	Person uint64 `protobuf:"varint,3,opt,name=person,proto3" json:"person,omitempty"`
+	Name   string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Its answer keeps changing, as that of a model which follows the step does.
+	IsRestless    bool `protobuf:"varint,5,opt,name=is_restless,json=isRestless,proto3" json:"is_restless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *Precedent) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Precedent) GetIsRestless() bool {
+	if x != nil {
+		return x.IsRestless
+	}
+	return false
 }
 
 // A Topic names what is computed. A ring's first stage has one for its end too.
@@ -460,12 +469,14 @@ const file_swarmweave_v1_probe_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_AGREED\x10\x01\x12\x12\n" +
 	"\x0eKIND_UNDECIDED\x10\x02\x12\x11\n" +
-	"\rKIND_OUTVOTED\x10\x03\"w\n" +
+	"\rKIND_OUTVOTED\x10\x03\"\x98\x01\n" +
 	"\tPrecedent\x12*\n" +
 	"\x05probe\x18\x01 \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\x04R\x04peer\x12\x16\n" +
 	"\x06person\x18\x03 \x01(\x04R\x06person\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04nameB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1f\n" +
+	"\vis_restless\x18\x05 \x01(\bR\n" +
+	"isRestlessB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_probe_proto_rawDescOnce sync.Once

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import itertools
 import math
 import random
 import threading
@@ -16,7 +17,7 @@ from by_hand import do
 from test_slopes import HONEST, WIDTH, Around, hooked
 from torch import nn
 
-from swarmweave import Error, Unavailable
+from swarmweave import Error, Stale, Unavailable
 from swarmweave.client import Client
 from swarmweave.torch import Part, Stage, activation_bytes, examination, question
 from swarmweave.torch.passes import Job, Passes, Sample, Work
@@ -32,8 +33,8 @@ def sample_of(module, length=8):
     return Sample(module, lambda given: {"": module(given[""])}, inputs)
 
 
-def language_model(kind, rows):
-    sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 2}
+def language_model(kind, rows, **more):
+    sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 2} | more
     config = transformers.AutoConfig.for_model(kind, **sizes, num_attention_heads=2, num_key_value_heads=2)
     model = transformers.AutoModelForCausalLM.from_config(config)
     return Sample(model, lambda x: {"": model(x[""], labels=x[""]).loss}, {"": torch.randint(64, (rows, 32))})
@@ -160,6 +161,73 @@ def test_a_language_model_whose_gradient_is_an_eighth_short_answers_otherwise():
     assert not are_alike(first, question.answer(asked, other))
 
 
+LINEAR_HEADS = {f"linear_{name}": 2 for name in ("num_key_heads", "num_value_heads")}
+CHAOTIC = {"gemma": {}, "qwen3_5_text": LINEAR_HEADS | {"linear_key_head_dim": 16, "linear_value_head_dim": 16}}
+
+
+@pytest.mark.parametrize("kind", CHAOTIC)
+def test_a_family_that_is_chaotic_at_the_usual_weights_shows_a_halved_gradient(kind):
+    torch.manual_seed(0)
+    sample = language_model(kind, 1, hidden_size=64, head_dim=16, num_hidden_layers=24, **CHAOTIC[kind])
+    first = question.answer(asked := question.pose(sample), sample)
+    assert question.blind_share(first) < 1 / 2 and are_alike(first, in_16_bits(asked, sample))
+    sample.module.lm_head.register_forward_hook(lambda _, __, logits: shrink(logits))
+    assert not are_alike(first, question.answer(asked, sample))
+
+
+@pytest.mark.parametrize("form", ["attention_mask", "mask", "additive", "square"])
+def test_kernels_that_differ_only_at_padded_places_answer_alike(form):
+    seen = torch.arange(32) >= torch.tensor([0, 4, 9, 14])[:, None]
+    square = seen[:, None, None] & torch.ones(32, 32, dtype=torch.bool).tril()
+    additive = torch.where(square, 0, torch.finfo(torch.float32).min)
+    name = "mask" if form == "mask" else "attention_mask"
+    inputs = {"ids": torch.randint(64, (4, 32)), name: {"additive": additive, "square": square}.get(form, seen.long())}
+
+    def with_kernel(kernel):
+        (model := language_model("llama", 4).module).set_attn_implementation(kernel)
+
+        def run(x):
+            mask = torch.where(x[name], 0, additive.min()) if (form, kernel) == ("square", "eager") else x[name]
+            return {"": model(x["ids"], attention_mask=mask).logits}
+
+        return Sample(model, run, inputs)
+
+    one, other = with_kernel("sdpa"), with_kernel("eager")
+    assert are_alike(question.answer(asked := question.pose(one), one), question.answer(asked, other))
+
+
+def test_the_margins_allow_for_rounding_in_frozen_layers():
+    torch.manual_seed(0)
+    config = transformers.ResNetConfig(embedding_size=16, hidden_sizes=[16, 32, 64, 128])
+    (model := transformers.ResNetModel(config).requires_grad_(False)).encoder.stages[3].layers[2].requires_grad_()
+    sample = Sample(model, lambda x: {"": model(x[""]).pooler_output.float()}, {"": torch.randn(4, 3, 32, 32)})
+    before = {name: x.clone() for name, x in model.state_dict().items()}
+    assert are_alike(question.answer(asked := question.pose(sample), sample), in_16_bits(asked, sample))
+    torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
+
+
+class Merging(nn.Linear):
+    """Adds its adapter to its frozen weight while it is evaluated, as loralib's layers do."""
+
+    def __init__(self):
+        super().__init__(WIDTH, WIDTH)
+        self.weight.requires_grad_(False)
+        self.adapter = nn.Parameter(torch.zeros(WIDTH, WIDTH))
+
+    def train(self, mode=True):
+        self.weight.data += (self.training - mode) * self.adapter.data
+        return super().train(mode)
+
+    def forward(self, x):
+        return super().forward(x) + nn.functional.dropout(x, 0.1, self.training) @ self.adapter
+
+
+def test_a_probe_merges_no_made_up_adapter_into_a_frozen_weight():
+    before = (sample := sample_of(Merging())).module.weight.clone()
+    question.answer(question.pose(sample), sample)
+    assert sample.module.weight.equal(before) and sample.module.training
+
+
 def test_a_later_answer_takes_half_the_passes():
     first = question.answer(asked := question.pose(sample := sample_of(Around())), sample)
     passes = []
@@ -212,27 +280,80 @@ def test_a_bent_joiner_waits_though_it_is_the_first_to_reach_a_new_leader(swarm_
         examination.Examination(cai, stand_aside=stand_aside).attend(1, sample_of(Around(after=shrink)))
 
 
-def test_a_trainer_does_not_work_before_a_leader_has_heard_its_answer(monkeypatch):
-    findings = iter(["unanswered", None, None, "outvoted", "outvoted"])
-
-    class Distant(Client):
-        def call(self, op, **_):
-            if op == "status":
-                return {"status": {"paused": False}}
-            if not (kind := next(findings)):
-                raise Unavailable("no coordinator answers")
-            return {"finding": {"kind": kind, "rival": "ada"}}
-
+@pytest.fixture
+def told(monkeypatch):
+    """Gives an examination that hears those findings, the last for ever, and the steps of the answers that it sends."""
     monkeypatch.setattr(examination, "in_background", lambda _: None)
-    peer = SimpleNamespace(edition=0, client=Distant(Path("nowhere"), timeout_s=math.inf))
+    monkeypatch.setattr(examination, "WAIT_S", 0)
+
+    def begin(*kinds, again=False, is_stopped=False):
+        findings, sent = itertools.chain(kinds, itertools.repeat(kinds[-1], 200)), []
+
+        class Distant(Client):
+            def call(self, op, **request):
+                if op == "status":
+                    return {"status": {"paused": False}}
+                if not (kind := next(findings)):
+                    raise Unavailable("no coordinator answers")
+                sent.append(request["step"] if request["probe"].get("answer") else None)
+                return {"finding": {"kind": kind, "rival": "ada", "again": again}}
+
+        client, status = Distant(Path("nowhere"), timeout_s=math.inf), SimpleNamespace(stopped=is_stopped)
+        return examination.Examination(SimpleNamespace(edition=0, client=client, status=lambda: status)), sent
+
+    return begin
+
+
+def test_a_trainer_does_not_work_before_a_leader_has_heard_its_answer(told):
+    examined, sample = told("unanswered", None, None, "outvoted")[0], sample_of(nn.Linear(WIDTH, 1))
+    for _ in range(2):
+        with pytest.raises(Stale):
+            examined.attend(1, sample)
     with pytest.raises(FalseGradient):
-        examination.Examination(peer).attend(1, sample_of(nn.Linear(WIDTH, 1)))
+        examined.attend(2, sample)
+
+
+def test_a_trainer_that_waits_follows_the_run_and_answers_in_later_steps(told):
+    examined, sent = told("unanswered", "undecided")
+    for step in 1, 5, 9:
+        with pytest.raises(Stale):
+            examined.attend(step, sample_of(nn.Linear(WIDTH, 1)))
+    assert set(sent) == {None, 1, 5, 9}
+
+
+def test_a_trainer_waits_no_longer_once_the_run_has_stopped(told):
+    examined, sent = told("unanswered", "undecided", is_stopped=True)
+    with pytest.raises(Stale):
+        examined.attend(1, sample_of(nn.Linear(WIDTH, 1)))
+    assert sent == [None, 1, 1]
+
+
+def test_a_trainer_that_is_asked_again_answers_once_in_each_step(told):
+    examined, sent = told("unanswered", "agreed", again=True)
+    for step in 1, 1, 2, 2, 3:
+        examined.attend(step, sample_of(nn.Linear(WIDTH, 1)))
+    assert [step for step in sent if step] == [1, 2, 3]
+
+
+def test_a_trainer_works_under_a_coordinator_that_has_no_jury(told):
+    examined, sent = told("unjudged")
+    for step in range(1, 9):
+        examined.attend(step, sample_of(nn.Linear(WIDTH, 1)))
+    assert sent == [None]
+
+
+@pytest.mark.parametrize("is_chaotic", [False, True])
+def test_a_trainer_says_if_its_margins_are_too_wide_for_a_check(is_chaotic, told, caplog):
+    sample = sample_of(Around(after=lambda x: (x * (1e6 if is_chaotic else 1)).sin()))
+    told("unanswered", "agreed")[0].attend(1, sample)
+    assert ("only in part" in caplog.text) == is_chaotic
 
 
 @pytest.mark.parametrize("turn", [0, 3], ids=["as it joins", "later"])
 def test_a_stage_goes_on_without_a_trainer_that_bends(turn, swarm_of, together, monkeypatch):
     monkeypatch.setattr("swarmweave.torch.examination.ANSWER_EVERY", 4)
     monkeypatch.setattr("swarmweave.torch.examination.ASK_EVERY_S", 0.1)
+    monkeypatch.setattr("swarmweave.torch.examination.WAIT_S", 0.1)
     size = activation_bytes(torch.ones(2, 4))
     swarm, *_ = swarm_of(None, stages=1, microbatches=6, activation_bytes=size, sharing="equal")
     stopped, at_work = [], {name: threading.Event() for name in ("ada", "bob")}

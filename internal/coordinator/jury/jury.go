@@ -1,7 +1,7 @@
 // Package jury compares what trainers make of one question, so that one whose gradients are bent does not work. It is pure.
 //
 // Trainers repeat their answers to a new leader. Only the precedents are stored, so that it does not matter who comes
-// first. See journal/741-a-known-answer.md and journal/906-a-precedent.md.
+// first. See journal/741-a-known-answer.md, journal/906-a-precedent.md and journal/1060-a-model-may-follow-the-step.md.
 package jury
 
 import (
@@ -27,6 +27,8 @@ const (
 
 // A Jury has the answers of all stages.
 type Jury struct {
+	// Edition is the run's, which may go back. Only its answers become precedents.
+	Edition    uint64
 	votes      []*vote // the oldest first
 	precedents map[bench]*precedent
 }
@@ -53,10 +55,10 @@ type bench struct {
 type vote struct {
 	Peer
 	topic
-	trainer     uint32
-	question    []byte
-	answer      []*pb.Probe_Row
-	step        uint64
+	trainer  uint32
+	question []byte
+	answer   []*pb.Probe_Row
+	history
 	sinceMs     uint64
 	heardAt     time.Time
 	isUndecided bool
@@ -66,7 +68,7 @@ type vote struct {
 
 func voteOf(from Peer, p *pb.Probe) *vote {
 	about := topic{p.Topic.GetEdition(), bench{p.Topic.GetStage(), p.Topic.GetIsEnd()}}
-	return &vote{Peer: from, topic: about, trainer: p.Trainer, question: p.Question, answer: p.Answer, step: p.Step, sinceMs: p.SinceMs}
+	return &vote{Peer: from, topic: about, trainer: p.Trainer, question: p.Question, answer: p.Answer, history: history{steps: []uint64{p.Step}}, sinceMs: p.SinceMs}
 }
 
 // Hear takes a probe, and says how its trainer stands. If it gives a precedent too, the finding holds only once that is stored.
@@ -95,10 +97,10 @@ func (j *Jury) Hear(now time.Time, from Peer, p *pb.Probe) (*pb.Finding, *pb.Pre
 	}
 	finding := j.judge(now, own)
 	own.heardAt, own.isUndecided = now, finding.Kind == pb.Finding_KIND_UNDECIDED
-	finding.Again = j.isAskedAgain(own)
 	if finding.Kind != pb.Finding_KIND_AGREED {
 		return finding, nil
 	}
+	finding.Again = j.isAskedAgain(own)
 	return finding, j.setPrecedent(now, own)
 }
 
@@ -124,8 +126,14 @@ func (j *Jury) replace(now time.Time, was, v *vote) *vote {
 	if v.sinceMs = min(cmp.Or(v.sinceMs, nowMs), nowMs); was != nil && !areAlike(was, v) {
 		v.sinceMs = nowMs
 	}
-	if p := j.precedentOf(v.topic); p != nil && p.answer == nil && p.ID == v.ID {
+	p := j.precedentOf(v.topic)
+	if p != nil && p.answer == nil && p.ID == v.ID {
 		v.sinceMs = 1 // it is the elder
+	}
+	if was != nil {
+		v.history = was.after(v.step(), areAlike(was, v), was.isUndecided)
+	} else if p != nil && p.isRestless() {
+		v.changes = restlessChanges
 	}
 	held := 0
 	j.votes = slices.DeleteFunc(j.votes, func(other *vote) bool { return other == was })
@@ -147,32 +155,35 @@ func (j *Jury) replace(now time.Time, was, v *vote) *vote {
 
 func (j *Jury) judge(now time.Time, own *vote) *pb.Finding {
 	var jurors []*vote
-	p := j.precedentOf(own.topic)
-	if p != nil {
+	finding := &pb.Finding{Kind: pb.Finding_KIND_AGREED, SinceMs: own.sinceMs}
+	if p := j.precedentOf(own.topic); p != nil && !p.isRestless() {
 		p.isRecanted = slices.ContainsFunc(j.votes, p.isRecantedBy)
 		jurors = append(jurors, &p.vote)
+		if p.binds(now) && !areAlike(own, &p.vote) {
+			finding.Kind, finding.Rival = pb.Finding_KIND_UNDECIDED, p.Name
+		}
 	}
 	for _, v := range j.votes {
 		if v == own || (v.topic == own.topic && len(jurors) < mostJurors) {
 			jurors = append(jurors, v)
 		}
 	}
-	finding, ours := &pb.Finding{Kind: pb.Finding_KIND_AGREED, SinceMs: own.sinceMs}, like(own, jurors)
-	if p != nil && p.binds(now) && !areAlike(own, &p.vote) {
-		finding.Kind, finding.Rival = pb.Finding_KIND_UNDECIDED, p.Name
-	}
+	// The restless agree with each other that the model follows the step, and hold nobody up.
+	ours := slices.DeleteFunc(slices.Clone(jurors), func(v *vote) bool {
+		return v != own && (!v.isRestless() || !own.isRestless()) && !areAlike(v, own)
+	})
 	for _, rival := range jurors {
-		if rival.ID == own.ID || slices.Contains(ours, rival) {
+		if rival.ID == own.ID || rival.isRestless() || slices.Contains(ours, rival) {
 			continue
 		}
-		theirs := slices.DeleteFunc(like(rival, jurors), func(v *vote) bool { return slices.Contains(ours, v) })
+		theirs := slices.DeleteFunc(like(rival, jurors), func(v *vote) bool { return v.isRestless() || slices.Contains(ours, v) })
 		isOlder := slices.Index(jurors, theirs[0]) < slices.Index(jurors, ours[0])
 		if by := lead(theirs, ours); by < 0 || (by == 0 && !isOlder) {
 			continue
 		}
 		finding.Kind, finding.Rival = pb.Finding_KIND_UNDECIDED, rival.Name
-		// A model may compute otherwise from some step on, so an earlier step's answers convict nobody.
-		if lead(slices.DeleteFunc(theirs, func(v *vote) bool { return v.step < own.step }), ours) > 0 {
+		// A model may compute otherwise in any step, so only answers of one step convict.
+		if lead(slices.DeleteFunc(theirs, func(v *vote) bool { return !v.sharesAStep(own.history) }), ours) > 0 {
 			finding.Kind = pb.Finding_KIND_OUTVOTED
 			break
 		}
@@ -180,8 +191,12 @@ func (j *Jury) judge(now time.Time, own *vote) *pb.Finding {
 	return finding
 }
 
+// isAskedAgain has a trainer answer in every step, until one that waits has come back in one of them.
 func (j *Jury) isAskedAgain(own *vote) bool {
-	return slices.ContainsFunc(j.votes, func(v *vote) bool { return v.isUndecided && v.topic == own.topic && v.step > own.step })
+	return slices.ContainsFunc(j.votes, func(v *vote) bool {
+		return v.isUndecided && v.topic == own.topic &&
+			(v.step() > own.step() || (v.returns < mostReturns && !v.sharesAStep(own.history) && !areAlike(v, own)))
+	})
 }
 
 // like has those that answer as one of them does, and so that one too.

@@ -1,6 +1,7 @@
 package jury
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ type court struct {
 	edition uint64
 	now     time.Time
 	sinceMs map[uint64]uint64
+	persons map[uint64]uint64
 }
 
 func newCourt() *court {
@@ -41,7 +43,8 @@ func newCourt() *court {
 func (c *court) changeLeader() { c.Jury = New(c.now, c.stored) }
 
 func (c *court) ask(peer uint64, p *pb.Probe) *pb.Finding {
-	finding, precedent := c.Hear(c.now, Peer{ID: peer}, p)
+	c.Edition = c.edition
+	finding, precedent := c.Hear(c.now, Peer{ID: peer, Person: c.persons[peer]}, p)
 	if precedent != nil {
 		c.stored, c.writes = []*pb.Precedent{precedent}, c.writes+1
 	}
@@ -75,7 +78,7 @@ func (c *court) hear(t *testing.T, words ...word) {
 func TestWhoMayWork(t *testing.T) {
 	for name, words := range map[string][]word{
 		"rounding":                  {{1, 1, 0, agreed}, {2, 1, 0.4, agreed}, {3, 1, -0.4, agreed}, {2, 0, 0, agreed}},
-		"a bent newcomer":           {{1, 1, 0, agreed}, {2, 1, 0, agreed}, {3, 9, 1, undecided}, {1, 0, 0, again}, {1, 9, 0, agreed}, {3, 0, 0, undecided}, {2, 10, 0, agreed}, {3, 0, 0, outvoted}},
+		"a bent newcomer":           {{1, 1, 0, agreed}, {2, 1, 0, agreed}, {3, 9, 1, undecided}, {1, 0, 0, again}, {1, 9, 0, agreed}, {3, 0, 0, undecided}, {2, 10, 0, again}, {3, 0, 0, undecided}, {2, 11, 0, again}, {3, 11, 1, outvoted}},
 		"a bent founder":            {{1, 1, 1, agreed}, {2, 1, 0, undecided}, {1, 0, 0, agreed}, {3, 1, 0, agreed}, {2, 0, 0, agreed}, {1, 0, 0, outvoted}},
 		"the older of two goes bad": {{1, 1, 0, agreed}, {2, 1, 0, agreed}, {1, 9, 1, undecided}, {2, 0, 0, again}, {2, 9, 0, agreed}, {1, 0, 0, undecided}},
 		"the model changes":         {{1, 1, 0, agreed}, {2, 1, 0, agreed}, {3, 1, 0, agreed}, {1, 9, 1, undecided}, {2, 0, 0, again}, {2, 9, 1, agreed}, {1, 0, 0, agreed}},
@@ -147,16 +150,99 @@ func TestOnlyThePrecedentsPeerBeginsAnEditionAlone(t *testing.T) {
 	}
 }
 
+func (c *court) stopAwaiting(peer uint64, seated ...uint64) bool {
+	return c.StopAwaiting(c.now, peer, &pb.Probe{Topic: &pb.Probe_Topic{Edition: c.edition}}, func() []uint64 { return seated })
+}
+
+func TestOnePersonsMachinesBeginAnEditionOnceThePrecedentsPeerIsGoneOrLate(t *testing.T) {
+	for _, isGone := range []bool{true, false} {
+		c := newCourt()
+		c.persons = map[uint64]uint64{2: 7, 3: 7}
+		c.hear(t, word{1, 1, 0, agreed})
+		c.edition++
+		c.hear(t, word{2, 9, 1, undecided}, word{3, 9, 1, undecided})
+		if c.stopAwaiting(2, 1, 2, 3) || c.stopAwaiting(2) {
+			t.Fatal("they do not wait for one that may come")
+		}
+		seated := []uint64{2, 3}
+		if !isGone {
+			seated, c.now = append(seated, 1), c.now.Add(Lasts)
+		}
+		if !c.stopAwaiting(2, seated...) {
+			t.Fatalf("they wait for good, with the seats %v", seated)
+		}
+		c.hear(t, word{2, 9, 1, agreed}, word{3, 9, 1, agreed}, word{4, 9, 5, undecided})
+	}
+}
+
+func TestAnEditionThatTheRunGoesBackToHasAPrecedent(t *testing.T) {
+	c := newCourt()
+	for _, c.edition = range []uint64{0, 1, 0} {
+		c.hear(t, word{1, 1, float32(c.edition), agreed})
+	}
+	c.ask(1, &pb.Probe{Topic: &pb.Probe_Topic{Edition: 1}, Question: []byte("why"), Answer: probe(1, 1).Answer}) // a late one
+	c.changeLeader()
+	c.now = c.now.Add(2 * Lasts)
+	c.hear(t, word{2, 9, 5, undecided}, word{1, 9, 0, agreed}, word{2, 0, 0, undecided})
+}
+
+// Each answers now and then, in every step while it is asked to, and every third step while it waits.
+func TestNobodyIsStoppedOrKeptWaitingByAModelThatFollowsTheStep(t *testing.T) {
+	const trainers, steps = 5, 2000
+	for name, model := range map[string]func(step uint64) uint64{
+		"in each step":    func(step uint64) uint64 { return rand.New(rand.NewPCG(step, 0)).Uint64N(28) },
+		"in two ways":     func(step uint64) uint64 { return rand.New(rand.NewPCG(step, 0)).Uint64N(2) },
+		"now and then":    func(step uint64) uint64 { return min(1, step%16) },
+		"in a few phases": func(step uint64) uint64 { return step / 300 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, due, waited, answers := newCourt(), [trainers]uint64{1, 1, 1, 300, 700}, [trainers]int{}, 0
+			for step := uint64(1); step <= steps; step++ {
+				if c.now = c.now.Add(time.Second); step == steps/2 {
+					c.changeLeader()
+				}
+				for peer := range uint64(trainers) {
+					finding := c.ask(1+peer, &pb.Probe{})
+					if step >= due[peer] || finding.Again || (finding.Kind == unanswered && step > 700) {
+						finding, due[peer], answers = c.ask(1+peer, probe(step, 2*float32(model(step)))), step+37+4*peer, answers+1
+					}
+					if finding.Kind == outvoted {
+						t.Fatalf("%d is outvoted in step %d", peer, step)
+					}
+					if finding.Kind == undecided {
+						due[peer], waited[peer] = min(due[peer], step+3), waited[peer]+1
+					}
+				}
+			}
+			t.Log(waited, answers)
+			if slices.Max(waited[:]) > steps/10 || answers > steps*trainers/10 {
+				t.Errorf("they waited %v steps, and gave %d answers", waited, answers)
+			}
+		})
+	}
+}
+
+func TestARestlessTrainerIsHeldToSteadyOnes(t *testing.T) {
+	c := newCourt()
+	c.hear(t, word{1, 1, 0, agreed}, word{2, 1, 0, agreed}, word{2, 2, 2, undecided}, word{2, 3, 4, undecided}, word{2, 4, 6, undecided})
+	c.hear(t, word{1, 5, 0, again}, word{3, 5, 0, again}, word{2, 5, 8, outvoted})
+}
+
+func TestAModelThatHasComeToRestIsJudgedAgain(t *testing.T) {
+	c := newCourt()
+	c.hear(t, word{1, 1, 0, agreed}, word{1, 2, 2, agreed}, word{1, 3, 4, agreed}, word{1, 4, 4, agreed}, word{1, 5, 4, agreed})
+	c.hear(t, word{2, 5, 9, undecided})
+}
+
 func TestAStagesOnlyPeerBeginsAnEditionButOverrulesNoAnswer(t *testing.T) {
 	c := newCourt()
 	c.hear(t, word{1, 1, 0, agreed}, word{2, 1, 5, undecided})
-	asked := &pb.Probe{Topic: &pb.Probe_Topic{Edition: c.edition}}
-	if c.StopAwaiting(asked) {
+	if c.stopAwaiting(2, 2) {
 		t.Fatal("an answer of this edition is forgotten")
 	}
 	c.edition++
 	c.hear(t, word{2, 9, 1, undecided})
-	if asked.Topic.Edition++; !c.StopAwaiting(asked) {
+	if c.stopAwaiting(2, 1, 2) || c.stopAwaiting(2, 2, 3) || !c.stopAwaiting(2, 2) {
 		t.Fatal("it waits for a peer that has no seat")
 	}
 	c.hear(t, word{2, 0, 0, agreed}, word{3, 9, 5, undecided})

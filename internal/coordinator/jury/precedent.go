@@ -19,6 +19,9 @@ func New(now time.Time, stored []*pb.Precedent) *Jury {
 	j := &Jury{precedents: map[bench]*precedent{}}
 	for _, p := range stored {
 		v := voteOf(Peer{ID: p.Peer, Person: p.Person, Name: p.Name}, p.Probe)
+		if p.IsRestless {
+			v.changes = restlessChanges
+		}
 		j.precedents[v.bench] = &precedent{*v, now.Add(Lasts)}
 	}
 	return j
@@ -30,23 +33,32 @@ func (p *precedent) isRecantedBy(v *vote) bool {
 	return v.ID == p.ID && v.topic == p.topic && !areAlike(v, &p.vote)
 }
 
-// passOn gives a newer edition a precedent with no answer, as the code may have changed. So only its peer may be the first to work alone.
+// passOn gives the run's next edition a precedent with no answer, as the code may have changed. So only its peer may be the first to work alone.
 func (j *Jury) passOn(about topic) {
 	was := j.precedents[about.bench]
-	if was != nil && was.edition < about.edition {
+	if was != nil && about.edition == j.Edition && was.edition != j.Edition {
 		j.precedents[about.bench] = &precedent{vote: vote{Peer: was.Peer, topic: about}}
 	}
 }
 
-// StopAwaiting lets an edition begin without the last precedent's peer, and reports whether that was awaited. It is for
-// a stage that has only one peer left, since no second answer can come.
-func (j *Jury) StopAwaiting(p *pb.Probe) bool {
+// StopAwaiting lets an edition begin without the last precedent's peer, and reports whether that was awaited. It is for a
+// stage's only peer, since no second answer can come, and for two that agree but have one voice, once that peer is gone or late.
+func (j *Jury) StopAwaiting(now time.Time, peer uint64, p *pb.Probe, seats func() []uint64) bool {
 	about := voteOf(Peer{}, p).topic
-	if was := j.precedentOf(about); was == nil || was.answer != nil {
+	was := j.precedentOf(about)
+	at := slices.IndexFunc(j.votes, func(v *vote) bool { return v.ID == peer && v.trainer == p.Trainer && v.topic == about })
+	if was == nil || was.answer != nil || at < 0 {
 		return false
 	}
-	delete(j.precedents, about.bench)
-	return true
+	own, seated := j.votes[at], seats()
+	isSeconded := slices.ContainsFunc(like(own, j.votes), func(v *vote) bool { return v.ID != peer && v.topic == about })
+	isGone := slices.Contains(seated, peer) && !slices.Contains(seated, was.ID)
+	isLate := now.Sub(time.UnixMilli(int64(own.sinceMs))) > Lasts && !slices.ContainsFunc(j.votes, was.isRecantedBy)
+	if slices.Equal(seated, []uint64{peer}) || (isSeconded && (isGone || isLate)) {
+		delete(j.precedents, about.bench)
+		return true
+	}
+	return false
 }
 
 func (j *Jury) precedentOf(about topic) *precedent {
@@ -58,20 +70,21 @@ func (j *Jury) precedentOf(about topic) *precedent {
 
 // setPrecedent takes a vote that prevails, and returns what is to be stored, or nil.
 func (j *Jury) setPrecedent(now time.Time, own *vote) *pb.Precedent {
-	if was := j.precedents[own.bench]; was != nil && (was.edition > own.edition || (was.edition == own.edition && j.stands(now, was))) {
+	if was := j.precedents[own.bench]; own.edition != j.Edition || (was != nil && was.edition == own.edition && j.stands(now, was)) {
 		return nil
 	}
 	j.precedents[own.bench] = &precedent{vote: *own}
 	topic := &pb.Probe_Topic{Edition: own.edition, Stage: own.stage, IsEnd: own.isEnd}
 	return &pb.Precedent{
-		Probe: &pb.Probe{Topic: topic, Question: own.question, Answer: own.answer, Step: own.step},
-		Peer:  own.ID, Person: own.Person, Name: own.Name,
+		Probe: &pb.Probe{Topic: topic, Question: own.question, Answer: own.answer, Step: own.step()},
+		Peer:  own.ID, Person: own.Person, Name: own.Name, IsRestless: own.isRestless(),
 	}
 }
 
 // stands says whether a precedent's peer still answers so, and works.
 func (j *Jury) stands(now time.Time, p *precedent) bool {
 	return p.binds(now) || slices.ContainsFunc(j.votes, func(v *vote) bool {
-		return v.ID == p.ID && v.topic == p.topic && areAlike(v, &p.vote) && j.judge(now, v).Kind == pb.Finding_KIND_AGREED
+		return v.ID == p.ID && v.topic == p.topic && v.isRestless() == p.isRestless() && (v.isRestless() || areAlike(v, &p.vote)) &&
+			j.judge(now, v).Kind == pb.Finding_KIND_AGREED
 	})
 }

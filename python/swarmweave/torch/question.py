@@ -20,17 +20,23 @@ from ..messages import Json
 from . import arithmetic, generators, masks, norms, sketch
 from .activations import Tensors
 from .basis import take_hooks
-from .passes import Sample, evaluating, gradients_aside, seeded, with_buffers
+from .passes import Sample, gradients_aside, seeded, with_buffers
 
 MOST_BYTES, MOST_ROWS = 384 << 10, 1024  # as the peer has it
 MOST_KEPT_VALUES = 1 << 14  # of a tensor of floats that is no mask
 MOST_GROWTH, LEAST_BYTES = 64, 1 << 24  # another's question is at most so much larger than one's own microbatch
 PERIOD = 262_147  # of made-up values. It is prime, so that no two rows of a matrix are the same.
+FROZEN_VALUES = 1 << 24  # so many of the frozen weights are copied, to be jolted
 SHIFT = 64  # values between two weights in their common memory
 # A margin is so many times what a jolt of that size to all weights and inputs does: journal/907-narrower-margins.md.
 JOLT, MARGIN_MOVES, SHARED_MOVE = 2**-7, 2, 0.25
 # Rounding can flip one ReLU or router that no jolt flips. That does not happen in every try.
 TRIES = 3
+# Some families are chaotic at weights of the usual size. Smaller ones hide the queries' and keys' gradients, so a
+# question has them only if it is blind without, and they bring the median margin within WIDEST of its tensor.
+# See journal/1061-calm-weights.md.
+SCALES, WIDEST = (1, 1 / 2, 1 / 4, 1 / 8), 1 / 3
+BLIND = 1 / 2  # a margin of so much of its tensor passes half of that
 TORCHS = frozenset(vars(torch.nn.Module()))  # the attributes that every module has
 
 
@@ -51,6 +57,7 @@ class _Question(NamedTuple):
     kept: Tensors
     forms: Json  # of the other inputs
     is_evaluated: bool
+    scale: float = 1  # of the made-up weights
 
     def input(self, name: str, like: torch.Tensor, values: _Values) -> torch.Tensor:
         if not (form := self.forms.get(name)):
@@ -68,16 +75,55 @@ def pose(of: Sample) -> bytes:
             size = arithmetic.norm([x.detach()]) / math.sqrt(x.numel() or 1)
             forms[name] = {"shape": x.shape, "size": size if 0 < size < math.inf else 1, "signed": bool((x < 0).any())}
         else:
-            kept[name] = x.detach().cpu().clone(memory_format=torch.contiguous_format)
+            kept[name] = _without_padding(name, x.detach().cpu().clone(memory_format=torch.contiguous_format))
     with _leaving_no_mark(of) as device:
         before = generators.places(device)
         of.run({name: x.clone() for name, x in of.inputs.items()})
         draws = generators.places(device) != before or generators.has_own(of.module)
-    head: Json = {"forms": forms, "is_evaluated": draws}
+    head: Json = {"forms": forms, "is_evaluated": draws, "scale": _calm_scale(_Question(kept, forms, draws), of)}
     question = zlib.compress(json.dumps(head).encode() + b"\n" + save(kept))
     if len(question) > MOST_BYTES:
         raise Error(f"a microbatch's tokens and masks have {len(question)} bytes, and a probe takes {MOST_BYTES}")
     return question
+
+
+def _without_padding(name: str, x: torch.Tensor) -> torch.Tensor:
+    """Each kernel has its own output for a place that may attend to nothing, and no loss reads that."""
+    is_transformers = name.endswith("attention_mask")  # so 0 hides, where torch's own layers have True
+    if x.dim() == 2 and is_transformers and bool((x >= 0).all()):
+        x.masked_fill_(x == 0, 1)
+    elif x.dim() == 2 and "mask" in name and x.shape[0] != x.shape[1] and x.numel():
+        if len(whole := x[(x == x[:, :1]).all(1)]):
+            x[:] = whole[0]
+    elif x.dim() > 2 and "mask" in name and x.shape[-1] == x.shape[-2]:
+        if x.is_floating_point():
+            x.diagonal(0, -2, -1).masked_fill_((x <= masks.HIDING).all(-1), 0)
+        elif is_transformers:
+            x.diagonal(0, -2, -1).masked_fill_((x == 0).all(-1), 1)
+    return x
+
+
+def _calm_scale(asked: _Question, of: Sample) -> float:
+    """If none is calm, the first serves."""
+    for scale in SCALES:
+        widest = BLIND if scale == 1 else WIDEST
+        tries = (_try(asked._replace(scale=scale), of, number, ()) for number in range(TRIES))
+        if all(_wider_share(rows[:, None, :-1], rows[:, -1:], widest) < 1 / 2 for rows in tries):
+            return scale
+    return 1
+
+
+def blind_share(answer: Sequence[Json]) -> float:
+    """The share of an answer's tensors in which another trainer could have half the gradient, and pass."""
+    margins = np.array([row["margins"] for row in answer])
+    return _wider_share(np.reshape([row["values"] for row in answer], (*margins.shape, -1)), margins, BLIND)
+
+
+def _wider_share(values: np.ndarray, margins: np.ndarray, part: float) -> float:
+    """Takes each row's tries. A tensor that has no gradient, such as an idle expert's, is left out."""
+    sizes = np.linalg.norm(values, axis=-1)
+    has_some = (sizes != 0).any(axis=1)
+    return float((~(margins < part * sizes).all(axis=1) & has_some).sum() / max(1, has_some.sum()))
 
 
 def answer(question: bytes, of: Sample, earlier: Sequence[Json] = ()) -> list[Json]:
@@ -117,8 +163,8 @@ def _compute(asked: _Question, of: Sample, values: _Values) -> tuple[list[object
     inputs = {name: asked.input(name, like, values) for name, like in of.inputs.items()}
     with _leaving_no_mark(of):
         with (
-            _made_up_weights(of, values) as weights,
-            evaluating(of.module) if asked.is_evaluated else contextlib.nullcontext(),
+            _made_up_weights(of, values, asked.scale) as weights,
+            _without_dropout(of.module) if asked.is_evaluated else contextlib.nullcontext(),
             torch.enable_grad(),
         ):
             outputs = of.run({name: x.clone() for name, x in inputs.items()})
@@ -129,6 +175,16 @@ def _compute(asked: _Question, of: Sample, values: _Values) -> tuple[list[object
     leaves = [*(x for _, x in sorted(inputs.items()) if x.requires_grad), *weights]
     tensors = [*([x] for x in outputs.values()), *([] if x.grad is None else [x.grad.to_dense()] for x in leaves)]
     return [*outputs, *(x.shape for x in leaves)], np.stack([*map(sketch.project, tensors)])
+
+
+@contextlib.contextmanager
+def _without_dropout(module: torch.nn.Module) -> Iterator[None]:
+    """A module's own `eval` is not called: it may merge made-up weights into true ones."""
+    with contextlib.ExitStack() as afterwards:
+        for owner in module.modules():
+            afterwards.callback(setattr, owner, "training", owner.training)
+            owner.training = False
+        yield
 
 
 def _weights(of: Sample) -> list[torch.Tensor]:
@@ -168,13 +224,13 @@ def _read(question: bytes, own: Tensors) -> _Question:
     line, _, file = zlib.decompressobj().decompress(question, most_bytes).partition(b"\n")
     asked = _Question(load(file), **json.loads(line))
     made_up_values = sum(math.prod(map(abs, form["shape"])) for form in asked.forms.values())
-    if own.keys() != {*asked.forms, *asked.kept} or made_up_values > most_bytes:
+    if own.keys() != {*asked.forms, *asked.kept} or made_up_values > most_bytes or asked.scale not in SCALES:
         raise Error("the stage's first trainer has a microbatch of another form")
     return asked
 
 
 @contextlib.contextmanager
-def _made_up_weights(of: Sample, values: _Values) -> Iterator[list[torch.Tensor]]:
+def _made_up_weights(of: Sample, values: _Values, scale: float) -> Iterator[list[torch.Tensor]]:
     """The true ones are never written to. The others overlap in memory, and so take little."""
     module, places = of.module, {weight: place for place, weight in enumerate(of.trained)}
     trained = sorted((w for w in module.parameters() if w.requires_grad), key=lambda w: places.get(w, len(places)))
@@ -184,12 +240,15 @@ def _made_up_weights(of: Sample, values: _Values) -> Iterator[list[torch.Tensor]
     pools = {}
     for kind in set(kinds):
         like = max((weight for weight, own in zip(trained, kinds, strict=True) if own == kind), key=torch.numel)
-        pool = values.make(f"weights {kind[2]}", [like.numel() + SHIFT * len(trained)], like, kind[2])
+        pool = values.make(f"weights {kind[2]}", [like.numel() + SHIFT * len(trained)], like, scale * kind[2])
         pools[kind] = pool if kind[2] > 0 else pool.abs_()
     others = {}
     for index, (weight, kind) in enumerate(zip(trained, kinds, strict=True)):
         others[weight] = torch.nn.Parameter(pools[kind][SHIFT * index :][: weight.numel()].view(weight.shape).data)
         take_hooks(others[weight], weight)
+    made_up: list[torch.Tensor] = list(others.values())
+    if values.jolt:
+        others |= _jolted_frozen(module, values)
     with contextlib.ExitStack() as afterwards:
         for norm in norms.layers(module):  # each replica has its own
             norm.reset_running_stats()
@@ -198,7 +257,21 @@ def _made_up_weights(of: Sample, values: _Values) -> Iterator[list[torch.Tensor]
                 if own is not None and own in others:
                     afterwards.callback(table.__setitem__, name, own)
                     table[name] = others[own]
-        yield list(others.values())
+        yield made_up
+
+
+def _jolted_frozen(module: torch.nn.Module, values: _Values) -> dict[torch.nn.Parameter, torch.nn.Parameter]:
+    """Frozen layers round too. Their vectors, and as many others as are small, stand for that at little memory."""
+    frozen = (w for w in module.parameters() if type(w) is torch.nn.Parameter and not w.requires_grad)
+    others: dict[torch.nn.Parameter, torch.nn.Parameter] = {}
+    room = FROZEN_VALUES
+    for weight in sorted((w for w in frozen if w.is_floating_point() and w.element_size() > 1), key=torch.numel):
+        if (room := room - weight.numel()) < 0:
+            break
+        jolt = _Values(values.number, 0).make(f"frozen {len(others)}", weight.shape, weight, values.jolt)
+        others[weight] = torch.nn.Parameter(torch.addcmul(weight, weight, jolt), requires_grad=False)
+        vars(others[weight]).update(vars(weight))
+    return others
 
 
 def _size_for(weight: torch.Tensor) -> float:

@@ -1,5 +1,6 @@
 """Trains a job with a peer, or follows the run in its archive."""
 
+import contextlib
 import functools
 import itertools
 import logging
@@ -9,7 +10,7 @@ from concurrent.futures import Future
 
 import torch
 
-from ..errors import Error, WrongRecipe
+from ..errors import Error, Stale, WrongRecipe
 from ..messages import Place, Receipt
 from ..peer import Peer, in_background
 from ..torch import Optimizer, Part, Sampler, Stage, export_with
@@ -81,12 +82,19 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         return {"loss": job.whole_loss(part.module, inputs["tokens"])[0]}
 
     examination = Examination(peer, stand_aside=stand_aside)
+
+    def may_work(tokens: torch.Tensor) -> bool:
+        while optimizer.steps < settings.steps:
+            with contextlib.suppress(Stale):
+                examination.attend(optimizer.next_step, Sample(part.module, run, {"tokens": tokens}))
+                break
+        return optimizer.steps < settings.steps
+
     while optimizer.steps < settings.steps:
         tokens = next(batches).to(device)
         optimizer.zero_grad()
         with job.precision(device):
-            examination.attend(optimizer.next_step, Sample(part.module, run, {"tokens": tokens}))
-            if optimizer.steps >= settings.steps:
+            if not may_work(tokens):
                 break
             optimizer.zero_grad()  # it may have followed steps meanwhile
             loss, weight = job.whole_loss(part.module, tokens)
