@@ -6,7 +6,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 ## Open
 
 - [In a pipeline that 0.3.0 began, aborts still use samples up](an-older-pipeline-uses-its-data-up.md)
-- [Two failures on an overloaded machine are not traced](two-failures-under-load-are-not-traced.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
@@ -41,7 +40,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [The first trainer picks the values of a new head](first-trainer-picks-other-new-tensors.md)
 - [A peer that has yet to move cannot own for its new stage](a-mover-cannot-own-for-its-new-stage.md)
 - [First weights that rot before they are copied leave a stage on one machine's word](rotten-first-weights-leave-one-machines-word.md)
-- [Once, a stage of four founders had only three](a-founder-is-not-placed.md)
 
 ## Assumed, as no fix is possible
 

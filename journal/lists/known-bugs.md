@@ -131,11 +131,9 @@ The proofs and later finds that are not fixed.
 | [Some of the simulator's seeds with editions still fail](../bugs/seeds-with-editions-that-still-fail.md) | `TestNoEditionMustBeCalledOff` |
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
-| [Once, a stage of four founders had only three](../bugs/a-founder-is-not-placed.md) | no test |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [In a stage of two, the guard can abort a step and blame an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md) | no test |
 | [One replica's wrong update aborts a pipeline's step](../bugs/one-wrong-update-aborts-a-pipelines-step.md) | no test |
 | [In a pipeline's stage of two, one collapsed uplink can abort a step](../bugs/a-trickle-of-an-uplink-aborts-a-stage-of-two.md) | no test |
-| [Two failures on an overloaded machine are not traced](../bugs/two-failures-under-load-are-not-traced.md) | no test |
