@@ -20,13 +20,24 @@ func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest
 	if err != nil {
 		return nil, err
 	}
+	return firstToConfirm(token.Coordinators, request, func(address string, patience time.Duration) (*pb.Volunteer, error) {
+		return revokeAt(ctx, address, patience, credentials, request)
+	})
+}
+
+var errNotStruck = errors.New("it has revoked that, but its release strikes no credit: upgrade it, and repeat this")
+
+func firstToConfirm(addresses []string, request *pb.RevokeRequest, ask func(string, time.Duration) (*pb.Volunteer, error)) (*pb.Volunteer, error) {
 	var errs []error
-	for i, address := range token.Coordinators {
+	for i, address := range addresses {
 		patience := ledgerTimeout
-		if i == len(token.Coordinators)-1 {
+		if i == len(addresses)-1 {
 			patience += longestRollCall + witnessPatience
 		}
-		revoked, err := revokeAt(ctx, address, patience, credentials, request)
+		revoked, err := ask(address, patience)
+		if err == nil && request.AndItsCredit && !revoked.IsStruck {
+			err = errNotStruck
+		}
 		if err == nil {
 			return revoked, nil
 		}

@@ -97,6 +97,10 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 		return nil, status.Error(codes.Unavailable, why)
 	}
 	revoked, err := c.revoke(ctx, request)
+	if err == nil {
+		revoked = pb.ShallowCopy(revoked)
+		revoked.IsStruck = request.AndItsCredit
+	}
 	if err == nil && !c.isInDoubt() { // or else no copies are made, and every way back keeps it
 		err = c.awaitWitness(ctx)
 	}

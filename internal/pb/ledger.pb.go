@@ -501,7 +501,9 @@ type Volunteer struct {
 	// To whom that invite is made out, if to anybody.
 	Person string `protobuf:"bytes,590,opt,name=person,proto3" json:"person,omitempty"`
 	// Only in the answer to a person's revocation, which has no ID.
-	Machines      uint32 `protobuf:"varint,591,opt,name=machines,proto3" json:"machines,omitempty"`
+	Machines uint32 `protobuf:"varint,591,opt,name=machines,proto3" json:"machines,omitempty"`
+	// Only in the answer to a revocation. An older release ignores the request for that.
+	IsStruck      bool `protobuf:"varint,1060,opt,name=is_struck,json=isStruck,proto3" json:"is_struck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *Volunteer) GetMachines() uint32 {
 		return x.Machines
 	}
 	return 0
+}
+
+func (x *Volunteer) GetIsStruck() bool {
+	if x != nil {
+		return x.IsStruck
+	}
+	return false
 }
 
 // An InviteUse is what the ledger knows of an invite that somebody has shown. Times are in Unix milliseconds, or 0.
@@ -3522,7 +3531,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +
 	"\x06Bounds\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04norm\"\xb4\x01\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04norm\"\xd2\x01\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -3531,7 +3540,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x06R\x06serial\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\tR\x06person\x12\x1b\n" +
-	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\xd1\x01\n" +
+	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\x12\x1c\n" +
+	"\tis_struck\x18\xa4\b \x01(\bR\bisStruck\"\xd1\x01\n" +
 	"\tInviteUse\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06person\x18\x02 \x01(\tR\x06person\x12\x17\n" +
