@@ -5,7 +5,7 @@ import (
 	"html/template"
 	"io"
 	"math"
-	"net/mail"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,12 +103,8 @@ func curveOf(losses []observe.Loss) *curve {
 	return c
 }
 
+// A form's column may have an address beside a name, or several, which is no header that net/mail could read.
+var mailDomain = regexp.MustCompile(`(\S)@[\pL\pM\pN_-]+(\.[\pL\pM\pN_-]+)+`)
+
 // withoutMailDomain is for an organiser who has made invites from a form's column of addresses.
-func withoutMailDomain(name string) string {
-	if parsed, err := mail.ParseAddress(name); err == nil {
-		if domain := parsed.Address[strings.LastIndex(parsed.Address, "@"):]; strings.Contains(domain, ".") {
-			return strings.ReplaceAll(name, domain, "@…")
-		}
-	}
-	return name
-}
+func withoutMailDomain(name string) string { return mailDomain.ReplaceAllString(name, "$1@…") }

@@ -97,3 +97,19 @@ func TestThePublicPageHasNothingPrivate(t *testing.T) {
 		t.Error(html)
 	}
 }
+
+func TestThePublicPageShowsNoAddressWithinAName(t *testing.T) {
+	for name, want := range map[string]string{
+		"Ada ada@secret.org":           "Ada ada@…",
+		"a@secret.org, b@secret.co.uk": "a@…, b@…",
+		"Zoë (zoë@geheim-köln.de)":     "Zoë (zoë@…)",
+		"ada@laptop":                   "ada@laptop",
+		"Ada @ada.codes":               "Ada @ada.codes",
+	} {
+		run := staged.New(1, 1)
+		lines := []*pb.Account_Line{{Id: 1, Person: &name}}
+		if _, html := publish(t, run.Overview(), observe.ContributionsIn(nil, lines)); !strings.Contains(html, want) {
+			t.Errorf("%q is not shown as %q", name, want)
+		}
+	}
+}
