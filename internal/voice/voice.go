@@ -128,6 +128,13 @@ func (w *Words) BreakTie(value float64) {
 	w.Add(0, value)
 }
 
+// BreakTieByKeys lets each key speak for itself, if two persons have all.
+func (w *Words) BreakTieByKeys() {
+	if Count(w.persons...) == 2 {
+		w.persons = make([]uint64, len(w.values))
+	}
+}
+
 // Voices is how many there are to check each other. If one person has all the keys, nobody else is judged, and each key is one.
 func (w Words) Voices() int {
 	if voices := Count(w.persons...); voices != 1 {

@@ -103,5 +103,9 @@ func (s Stage) mediansBy(median func(voice.Words) float64) (weight, norm float64
 			norms.Add(seat.Person, norm)
 		}
 	}
+	if usual == nil { // no step before breaks it, and so none would ever commit
+		weights.BreakTieByKeys()
+		norms.BreakTieByKeys()
+	}
 	return median(weights), median(norms)
 }

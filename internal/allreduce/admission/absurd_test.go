@@ -148,3 +148,22 @@ func TestAStoredScaleStands(t *testing.T) {
 		t.Errorf("the scale is %v", s.Scale())
 	}
 }
+
+func TestKeysBreakAFirstStepsTieBetweenTwoPersons(t *testing.T) {
+	for norm, want := range map[float64]int{1e-4: 0, 1e8: 1} {
+		s := withWeights(1, 1, 1, 1, 1)
+		for i := range s.Seats {
+			s.Seats[i].Person = 7
+		}
+		s.Seats[4].Person, s.Seats[4].Norm = 8, norm
+		out := s.Absurd()
+		if len(out) != want || (want == 0 && s.Split() != nil) || (want == 1 && out[0].Seat != 4) {
+			t.Errorf("beside a norm of %g it leaves out %v, and says %v", norm, out, s.Split())
+		}
+		for step := 2; step < 9 && want == 0; step++ {
+			if s = after(s, s); len(s.Absurd()) > 0 {
+				t.Fatalf("step %d leaves out %v", step, s.Absurd())
+			}
+		}
+	}
+}

@@ -25,6 +25,10 @@ func (s Stage) Scale() *pb.Scale {
 			}
 		}
 	}
+	if last == nil { // as in Split
+		weights.words.BreakTieByKeys()
+		norms.words.BreakTieByKeys()
+	}
 	isAlone := len(weights.values) == 1
 	if last != nil && last.Lately == nil {
 		return &pb.Scale{Weight: weights.raise(last.Weight, isAlone), Norm: norms.raise(last.Norm, isAlone)}
