@@ -371,3 +371,5 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Two computers bear the weights out](1010-two-computers-bear-the-weights-out.md)
 - [Tables that can be read two ways](1040-tables-that-can-be-read-two-ways.md)
 - [The ledger counts the data](1041-the-ledger-counts-the-data.md)
+- [A model may follow the step](1060-a-model-may-follow-the-step.md)
+- [Calm weights](1061-calm-weights.md)

@@ -5,6 +5,8 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [The probe cannot judge some models](the-probe-cannot-judge-some-models.md)
+- [Padding that a module derives from its tokens has an honest kernel outvoted](derived-padding-outvotes-an-honest-kernel.md)
 - [In a pipeline that 0.3.0 began, aborts still use samples up](an-older-pipeline-uses-its-data-up.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
@@ -207,6 +209,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [Going back an edition ended the precedent](going-back-an-edition-ends-the-precedent.md)
+- [The probe passed a reversed gradient](the-probe-passes-a-reversed-gradient.md)
 - [Quotation marks joined a TSV's rows](quotes-join-a-tsvs-rows.md)
 - [`shard` packed a damaged Parquet page, and refused text that was stored as bytes](parquets-checksums-are-not-read.md)
 - [`shard` changed a CSV's cells, or refused the file for one byte](a-csvs-cells-are-changed.md)
@@ -547,6 +551,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: security
 
+- [The public page showed addresses within names](the-public-page-shows-addresses-within-names.md)
 - [`recover` and `--force` revived a spent invite](recover-revives-a-spent-invite.md)
 - [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
 - [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
@@ -620,6 +625,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [A model that follows the step had its trainers outvoted](a-model-that-follows-the-step-is-outvoted.md)
+- [Padding had an honest kernel outvoted](padding-outvotes-an-honest-kernel.md)
 - [A data-parallel mixture's 33rd source ended every trainer](a-33rd-source-ends-the-trainers.md)
 - [A run from another optimizer's export ended every trainer](another-optimizers-export-ends-the-trainers.md)
 - [`recover` could exhaust a coordinator's memory](recover-may-exhaust-a-coordinators-memory.md)
@@ -674,6 +681,10 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A trainer that waited for a vote never heard of a stop](a-waiting-trainer-hears-nothing.md)
+- [One person's machines never began an edition](one-persons-machines-never-begin-an-edition.md)
+- [A newer trainer hung on an older coordinator](a-newer-trainer-hangs-on-an-older-coordinator.md)
+- [A second person's tiny gradient aborted every step](a-tiny-gradient-of-a-second-person-aborts-every-step.md)
 - [A server that trickled held a trainer for good](a-slow-server-holds-a-trainer.md)
 - [Muon took 13 s a layer on a processor without AVX-512](muon-crawls-without-avx-512.md)
 - [Older coordinators took the majority, and exited](older-coordinators-take-the-majority-and-exit.md)
@@ -823,6 +834,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [Frozen layers had autocast outvoted](frozen-layers-outvote-autocast.md)
+- [A probe wrote to frozen weights](a-probe-writes-to-frozen-weights.md)
+- [An older coordinator struck no credit](an-older-coordinator-strikes-no-credit.md)
 - [An older plan's sums committed after `recover`](an-older-plans-sums-commit-after-recover.md)
 - [A plain `resize` readmitted shed coordinators](a-plain-resize-readmits-shed-coordinators.md)
 - [`rekey` disowned code that a recovery had not got back](rekey-disowns-code-that-is-missing.md)

@@ -299,7 +299,7 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P181. A counted backward pass has the gradient that was made for its very output, or with `repeatable` for one near it. A task with `repeat`, and a sum that was refused, leave no mark. [pipeline; local-api: Microbatches]
 - P182. A pipeline member's values are its contributions, folded in the receipt's order. [coding: What a receipt fixes]
 - P183. The peer touches no room of shared memory that it has given back. A spoilt or lost parcel on disk costs only passes. [local-api: Shared memory; volunteering: Memory and disk]
-- P184. A trainer whose gradient of the common input is unlike that of a larger or older group does not work, whoever leads. [guard: The rules]
+- P184. A trainer whose gradient of the common input is unlike that of a larger or older group does not work, whoever leads, unless the model keeps changing with the step. [guard: The rules]
 - P185. All machines of a personal invite share one vote, one credit and one ban. [operating: Invite volunteers]
 - P186. `recover` takes back from the peers the receipts, settings, checkpoints and bans that an old ledger lacks. [recovery: An old ledger]
 - P187. Training goes on through `resize`. [operating: Change the number of coordinators]

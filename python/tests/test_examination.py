@@ -175,12 +175,19 @@ def test_a_family_that_is_chaotic_at_the_usual_weights_shows_a_halved_gradient(k
     assert not are_alike(first, question.answer(asked, sample))
 
 
-@pytest.mark.parametrize("form", ["attention_mask", "mask", "additive", "square"])
+def known_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+DERIVED = pytest.param("derived", marks=known_bug("derived-padding-outvotes-an-honest-kernel"))
+
+
+@pytest.mark.parametrize("form", ["attention_mask", "mask", "additive", "square", DERIVED])
 def test_kernels_that_differ_only_at_padded_places_answer_alike(form):
     seen = torch.arange(32) >= torch.tensor([0, 4, 9, 14])[:, None]
     square = seen[:, None, None] & torch.ones(32, 32, dtype=torch.bool).tril()
     additive = torch.where(square, 0, torch.finfo(torch.float32).min)
-    name = "mask" if form == "mask" else "attention_mask"
+    name = {"mask": "mask", "derived": "tokens"}.get(form, "attention_mask")
     inputs = {"ids": torch.randint(64, (4, 32)), name: {"additive": additive, "square": square}.get(form, seen.long())}
 
     def with_kernel(kernel):
@@ -196,11 +203,21 @@ def test_kernels_that_differ_only_at_padded_places_answer_alike(form):
     assert are_alike(question.answer(asked := question.pose(one), one), question.answer(asked, other))
 
 
-def test_the_margins_allow_for_rounding_in_frozen_layers():
+def resnet():
     torch.manual_seed(0)
-    config = transformers.ResNetConfig(embedding_size=16, hidden_sizes=[16, 32, 64, 128])
-    (model := transformers.ResNetModel(config).requires_grad_(False)).encoder.stages[3].layers[2].requires_grad_()
-    sample = Sample(model, lambda x: {"": model(x[""]).pooler_output.float()}, {"": torch.randn(4, 3, 32, 32)})
+    model = transformers.ResNetModel(transformers.ResNetConfig(embedding_size=16, hidden_sizes=[16, 32, 64, 128]))
+    return Sample(model, lambda x: {"": model(x[""]).pooler_output.float()}, {"": torch.randn(4, 3, 32, 32)})
+
+
+@known_bug("the-probe-cannot-judge-some-models")
+def test_a_deep_stack_of_batch_norms_shows_a_halved_gradient():
+    first = question.answer(asked := question.pose(sample := resnet()), sample)
+    sample.module.pooler.register_forward_hook(lambda _, __, x: shrink(x))
+    assert not are_alike(first, question.answer(asked, sample))
+
+
+def test_the_margins_allow_for_rounding_in_frozen_layers():
+    (model := (sample := resnet()).module).requires_grad_(False).encoder.stages[3].layers[2].requires_grad_()
     before = {name: x.clone() for name, x in model.state_dict().items()}
     assert are_alike(question.answer(asked := question.pose(sample), sample), in_16_bits(asked, sample))
     torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
