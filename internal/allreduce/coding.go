@@ -83,6 +83,17 @@ func (c Coding) Then(turn float64, bits quantize.Bits) Coding {
 	return slices.CompactFunc(append(c, next), func(a, b Range) bool { return a.Bits == b.Bits })
 }
 
+// AtLeast returns the coding with no range that is coarser than some bits.
+func (c Coding) AtLeast(least quantize.Bits) Coding {
+	c = slices.Clone(c)
+	for i, r := range c {
+		if least.IsFiner(r.Bits) {
+			c[i].Bits = least
+		}
+	}
+	return slices.CompactFunc(c, func(a, b Range) bool { return a.Bits == b.Bits })
+}
+
 // Sum adds up some function of the bits over the turns from one to the end. From 0, that is its mean.
 func (c Coding) Sum(from float64, of func(quantize.Bits) float64) (sum float64) {
 	to := 1.0

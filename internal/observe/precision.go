@@ -45,8 +45,8 @@ func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
 		p.Text = fmt.Sprintf("For the target of %s, peers send %s to %s bits a value, and the result has %.3g. That adds %s%% to the gradients' noise; a target of %s could make it %s%%.",
 			Duration(r.targetS()), Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Duration(2*r.targetS()), Figure(100*p.LongerNoise))
 	}
-	if p.Noise == 0 && controls.Level(r.lastPlan.GetControls()) < wire.Level11 {
-		p.Text += " Until a run has gone on to protocol 11, it sends all 32 bits if its recipe has extra values, as PyTorch's has."
+	if controls.Level(r.lastPlan.GetControls()) < wire.Level11 {
+		p.Text += " Until the run has gone on to protocol 11, nobody sends under 4 bits if its recipe has extra values, as PyTorch's has."
 	}
 	return p
 }

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -19,9 +18,14 @@ var codedRuns = map[string]func(*Config){
 	"a target":             func(c *Config) { c.Settings.Noise, c.Settings.TargetMs = 0, 1 },
 }
 
-func losesNothing(r *pb.Receipt) bool {
-	isCoded := func(m *pb.Receipt_Member) bool { return allreduce.ReadCoding(m.Coding).Noise() > 0 }
-	return r.GetResultBits() == quantize.Lossless && !slices.ContainsFunc(r.Members, isCoded)
+func coarsest(r *pb.Receipt) float64 {
+	bits := quantize.Bits(r.GetResultBits()).Nominal()
+	for _, m := range r.GetMembers() {
+		for _, next := range allreduce.ReadCoding(m.Coding) {
+			bits = min(bits, next.Bits.Nominal())
+		}
+	}
+	return bits
 }
 
 func TestFromLevel11OnARoundIsCodedButForItsExtraValues(t *testing.T) {
@@ -32,21 +36,21 @@ func TestFromLevel11OnARoundIsCodedButForItsExtraValues(t *testing.T) {
 		})
 		s.play(scriptedDeadline, s.coded(0.9, true))
 		told := allreduce.ReadSpan(s.peers[0].schedule.GetExact())
-		if r := s.outcome; !s.hasMember(0) || losesNothing(r) || allreduce.ReadSpan(r.Exact) != someExtras[0] || told != someExtras[0] {
+		if r := s.outcome; !s.hasMember(0) || coarsest(r) >= 4 || allreduce.ReadSpan(r.Exact) != someExtras[0] || told != someExtras[0] {
 			t.Errorf("with %s, peers are told of %v, and the outcome is %v", name, told, r)
 		}
 	}
 }
 
 // The first conductor stands for one of the release before, which knows of no extra values.
-func TestAtLevel10ARoundWithExtraValuesLosesNothingThoughItBeganCoded(t *testing.T) {
+func TestAtLevel10ARoundWithExtraValuesHasFourBitsThoughItBeganWithFewer(t *testing.T) {
 	for name, change := range codedRuns {
 		for _, codedFor := range []time.Duration{0, 3 * time.Second} {
 			s := newNoisyScript(t, change)
 			s.play(codedFor, s.coded(0.9, false))
 			s.config.Extras = someExtras
 			s.takeOver()
-			if s.play(scriptedDeadline, s.coded(0.9, true)); !s.hasMember(0) || !losesNothing(s.outcome) || s.outcome.Exact != nil {
+			if s.play(scriptedDeadline, s.coded(0.9, true)); !s.hasMember(0) || coarsest(s.outcome) != 4 || s.outcome.Exact != nil {
 				t.Errorf("with %s, after %v, the outcome is %v", name, codedFor, s.outcome)
 			}
 		}

@@ -25,7 +25,7 @@ func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
 		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), s.choice()))
 	case !s.started() || !s.hasReported():
-	case s.isTooNoisy() || (due && len(s.slices) > 0 && !s.round.IsFixed()):
+	case s.isTooNoisy() || (due && len(s.slices) > 0 && !s.round.IsFixed() && !s.codesExtras()): // then coarser bits would gain no time
 		s.reviseWithinNoise(now)
 	}
 }
@@ -45,8 +45,8 @@ func (s *stage) enforceNoise(now time.Time) bool {
 	if !s.hasTarget() {
 		return true
 	}
-	if s.mustLoseNothing() {
-		return !s.refine(now, s.lossless()) // a conductor of the release before may have begun the round
+	if s.refineInherited(now) {
+		return false
 	}
 	ofMeans, areMeansKnown := s.meansError()
 	if !s.boundsNoise() {
@@ -82,12 +82,16 @@ func (s *stage) doWithout(now time.Time, untold []*seat) {
 	}
 }
 
-// refine reports whether the precisions have changed.
-func (s *stage) refine(now time.Time, next precision.Choice) bool {
-	was, seats := s.choice(), len(s.seats)
+func isSameChoice(a, b precision.Choice, seats int) bool {
+	return a.Result == b.Result && slices.EqualFunc(a.Codings[:seats], b.Codings[:seats], slices.Equal)
+}
+
+func (s *stage) refine(now time.Time, next precision.Choice) {
+	was := s.choice()
+	next = s.fineEnough(next)
 	s.recodedAt = now
-	if was.Result == next.Result && slices.EqualFunc(was.Codings[:seats], next.Codings[:seats], slices.Equal) {
-		return false
+	if isSameChoice(was, next, len(s.seats)) {
+		return
 	}
 	s.round.Refine(next.Result, next.Codings)
 	s.noteResultBits(was.Result)
@@ -97,5 +101,4 @@ func (s *stage) refine(now time.Time, next precision.Choice) bool {
 			seat.wasHeld = seat.wasHeld || s.started() // so it has time to send again
 		}
 	}
-	return true
 }

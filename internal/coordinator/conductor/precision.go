@@ -27,9 +27,7 @@ func (c *commons) hasTarget() bool { return allreduce.IsLossy(c.settings) }
 func (s *stage) recode(now time.Time, due bool) {
 	stale := s.isStale()
 	switch since := now.Sub(s.recodedAt); {
-	case !s.hasTarget():
-	case s.mustLoseNothing():
-		s.refine(now, s.lossless())
+	case !s.hasTarget() || s.refineInherited(now):
 	case s.boundsNoise():
 		s.recodeWithinNoise(now, due)
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
@@ -85,6 +83,7 @@ func (s *stage) noteResultBits(was quantize.Bits) {
 }
 
 func (s *stage) recodeMembers(now time.Time, codings []allreduce.Coding) {
+	codings = s.fineEnough(precision.Choice{Codings: codings}).Codings
 	for i, seat := range s.seats {
 		if was := seat.Coding(); !slices.Equal(was, codings[i]) && s.round.Recode(i, codings[i]) {
 			s.noteCoding(now, seat, was)
@@ -260,8 +259,8 @@ func (s *stage) spared() float64 { return precision.Spared(s.round.ResultBits(),
 
 // leastBytes is the size of the vector at its coarsest: as a contribution, or as the result.
 func (s *stage) leastBytes(way way) float64 {
-	if s.mustLoseNothing() {
-		return float64(s.layout.Plain().Bytes())
+	if s.codesExtras() {
+		return float64(s.layout.In(leastWithExtras).Bytes())
 	}
 	if s.hasTarget() && way == outbound {
 		return float64(s.vector().In(allreduce.LeastPartBits).Bytes())

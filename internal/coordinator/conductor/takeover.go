@@ -200,7 +200,7 @@ func (s *stage) isAt(plan uint64, index uint32, step uint64) bool {
 func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	record := s.legacy.membership
 	closed := record.GetClosed() && record.Schedule.Attempt == schedule.Attempt
-	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits, Refined: s.boundsNoise() || s.mustLoseNothing()}
+	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits, Refined: s.boundsNoise()}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
 		reason := was.Drop.GetReason()

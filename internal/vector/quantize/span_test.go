@@ -65,3 +65,28 @@ func TestACorrectionBringsTheExactValues(t *testing.T) {
 		t.Errorf("a correction of %d bytes does not give the %d", len(correction), len(to))
 	}
 }
+
+// Before protocol 11 marks were coded with the rest, each at the end of a block, and behind gradients whose rows may be unused.
+func TestAtFourBitsMarksStayApartFromZerosWithoutASpan(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for trial := range 300 {
+		rowValues, share := 8<<(trial%5), random.Float64()
+		from := BlockValues * random.IntN(sheetValues/BlockValues)
+		values := heavyTailed(random, from+BlockValues*(1+random.IntN((sheetValues-from)/BlockValues)))
+		for row := range slices.Chunk(values[:from], rowValues) {
+			if random.Float64() < share {
+				clear(row)
+			}
+		}
+		clear(values[from:])
+		for i := from + BlockValues - 1; i < len(values); i += BlockValues {
+			values[i] = float32(min(1, random.IntN(2+trial%9))) * 0x1p-60
+		}
+		decoded := roundTrip(Coding{Bits: FourBits, Rotation: Rotation(trial)}, values)
+		for i := from + BlockValues - 1; i < len(values); i += BlockValues {
+			if !(abs(decoded[i]-values[i]) <= values[i]/10) {
+				t.Fatalf("trial %d: the mark %g comes back as %g", trial, values[i], decoded[i])
+			}
+		}
+	}
+}
