@@ -351,6 +351,8 @@ type Run struct {
 	Values uint64 `json:"values"`
 	// StageValues replaces it in a pipeline whose stages have lengths of their own. Values is then the longest.
 	StageValues []uint64 `json:"stage_values,omitempty"`
+	// Protocol is the run's version of it, or 0 under a coordinator of 0.3.0. From 11 on, extra values travel exactly.
+	Protocol int `json:"protocol,omitempty"`
 	// ExtraValues has those of each stage's recipe.
 	ExtraValues []uint64 `json:"extra_values,omitempty"`
 	// NamesDigests has for each stage the SHA-256 of its tensors' names, sorted and joined by newlines, in hexadecimal.

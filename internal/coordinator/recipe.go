@@ -46,6 +46,11 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 		}
 	}
 	reply := c.describeRun(kept)
+	if err == nil {
+		var latest *pb.Controls
+		latest, err = c.ledger.ControlsAtHand(ctx)
+		reply.Protocol = uint32(controls.Level(latest))
+	}
 	if refusal == nil && err == nil {
 		refusal, err = c.checkEdition(ctx, who, kept, theirs, reply)
 	}

@@ -300,7 +300,9 @@ type RecipeReply struct {
 	// The run goes by its place, or will if its first recipe says so.
 	ByPlace bool `protobuf:"varint,1040,opt,name=by_place,json=byPlace,proto3" json:"by_place,omitempty"`
 	// If the run keeps one, and the request names an earlier edition.
-	Intake        *Intake `protobuf:"bytes,1041,opt,name=intake,proto3" json:"intake,omitempty"`
+	Intake *Intake `protobuf:"bytes,1041,opt,name=intake,proto3" json:"intake,omitempty"`
+	// The run's level. Releases before level 11 leave it out.
+	Protocol      uint32 `protobuf:"varint,1030,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *RecipeReply) GetIntake() *Intake {
 		return x.Intake
 	}
 	return nil
+}
+
+func (x *RecipeReply) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 // FirstWeights name a stage's state of step 0.
@@ -1128,7 +1137,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
 	"typeInFile\x12 \n" +
 	"\vsent_values\x18\xbc\x05 \x01(\x04R\n" +
-	"sentValues\"\xfc\x02\n" +
+	"sentValues\"\x99\x03\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
@@ -1141,7 +1150,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\aawaited\x18\xcf\x04 \x01(\bR\aawaited\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x1a\n" +
 	"\bby_place\x18\x90\b \x01(\bR\abyPlace\x12.\n" +
-	"\x06intake\x18\x91\b \x01(\v2\x15.swarmweave.v1.IntakeR\x06intake\"\xa8\x01\n" +
+	"\x06intake\x18\x91\b \x01(\v2\x15.swarmweave.v1.IntakeR\x06intake\x12\x1b\n" +
+	"\bprotocol\x18\x86\b \x01(\rR\bprotocol\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +

@@ -49,7 +49,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	}
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
-		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number,
+		Protocol: int(reply.Protocol), ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number,
 		Changed: reply.Changed, Earlier: reply.Earlier, EditionName: edition.Name(), ByPlace: reply.ByPlace, Trained: view.Trained(reply.Intake),
 	}}, nil
 }

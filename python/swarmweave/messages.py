@@ -99,6 +99,7 @@ class Run(Message):
     edition_name: str = ""
     changed: Sequence[str] = ()
     earlier: Sequence[str] = ()  # what each of those settings was
+    protocol: int = 0  # from 11 on, extra values travel exactly
     by_place: bool = False  # it goes by its place, or will if its first recipe says so
     trained: Trained | None = None  # if an earlier edition was asked about
 

@@ -69,9 +69,8 @@ class Optimizer(Wrapper):
         # A hook may clip by value. That none does is said too, as only an older run may lack the setting.
         self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
-        if not global_batch and not run.values:  # a later edition may have one, but no other vector
-            self.part.spare_blocks = Pace.FIGURES
-        usage.fit_to_run(self.part, run, 0)
+        # A later edition may have a global batch, but no other vector.
+        usage.fit_to_run(self.part, run, 0, 0 if global_batch or run.values else Pace.FIGURES)
         recipe.check_all_trained(self.part, run, 0)
         recipe.forget_if_set_anew(self.part, peer.status().id)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.

@@ -33,25 +33,31 @@ class Layout:
 
 
 PACKED = Layout(block=1, copies=1)
-# A run that 0.3.0 or an earlier release began keeps this. The number of its extra values alone is whole blocks.
+# A run that began before protocol 11 keeps this, which a coding spoils less. Its extra values alone are whole blocks.
 SPREAD = Layout(block=128, copies=32)
+FIRST_PACKED_PROTOCOL = 11
 
 
 def extra_values(part: Part) -> int:
     return _layout(part).block * sum(_counts(part))
 
 
-def fit_to_run(part: Part, run: Run, stage: int) -> None:
-    """A run that an older release began may have no room for running statistics, or more than they take."""
-    if not run.extra_values[stage]:  # it has no recipe. One that is `missing` may only lack a new edition's settings.
-        return
-    part.take_names(run.names_digests[stage])
-    part.is_spread = run.extra_values[stage] % SPREAD.block == 0
+def fit_to_run(part: Part, run: Run, stage: int, spare_figures: int = 0) -> None:
+    """A run that an older release began may have no room for running statistics, or more than they take.
+
+    A first recipe keeps room for so many `spare_figures`.
+    """
+    given = run.extra_values[stage]
+    part.is_spread = given % SPREAD.block == 0 if given else run.protocol < FIRST_PACKED_PROTOCOL
     layout = _layout(part)
     for estimate in part.estimates:
         estimate.block = layout.block
+    if not given:  # it has no recipe. One that is `missing` may only lack a new edition's settings.
+        part.spare_blocks = layout.copies * spare_figures
+        return
+    part.take_names(run.names_digests[stage])
     own, *of_norms, _ = _counts(part)
-    room = run.extra_values[stage] // layout.block - own
+    room = given // layout.block - own
     is_alike = run.names_digests[stage] == setups.names_digest(part.weights())  # or else the run says what differs
     if is_alike and part.figures and 0 <= room + layout.copies * len(part.figures) <= sum(of_norms) and room != 0:
         raise WrongRecipe("this run began with no global_batch, and its vector has no room for one: leave it out")
