@@ -28,6 +28,21 @@ checkpoints. The last six were that mistake of the judge too.
 - `placement/needs.go` makes the best move that lowers the whole run's lack, until none is left. A missing trainer outweighs another stage's second site, but never its last holder.
   Each move lowers a count, so they end. A halt gets only these moves.
 - A peer stops counting after 8 s of silence. A trainer whose peer lives stops after 20 s if it has lost its seat, or its stage or a halt waits. Otherwise it has a deadline.
+  The 20 s double with each peer of the stage that is off work already, so a state that is slow to load does not draw all spare peers.
+- A tie that recurs needs one more trainer than it has parties. Before, only a newcomer or `revoke` ended it.
+- Without microbatches nothing tells a stage's dead trainers from busy ones. If another stage has passed it, they have five minutes. That is more than the oracle allows, so `scarcity` spares one trainer there.
+  A move at the very moment of two deaths still takes that one, as in seed 1077 of 200 from 1000.
+
+On real processes, with stages of two and three and a deadline of 2 minutes, one of the two was lost amid a step. The time is until five commits with two workers in each stage, in one run each on a loaded machine.
+
+| Archive that stores | Overlap | Its peer dies | Only its trainer ends |
+| --- | --- | --- | --- |
+| no | no | 16 s, 1 abort | 24 s, none |
+| yes | no | 11 s, none | 24 s, none |
+| no | yes | 15 s, 2 aborts | 40 s, 1 abort |
+| yes | yes | 13 s, 1 abort | 40 s, 1 abort |
+
+With overlap, a trainer that hung in its update at first held the stage up for good: its request for the step ahead stayed open, and passed for work. Now a peer moves after 20 s, and the open step gives way at its deadline.
 
 ## A step that has begun
 

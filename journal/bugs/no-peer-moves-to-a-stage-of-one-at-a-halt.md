@@ -13,4 +13,4 @@ In two of the swarms all volunteers had just come back with empty disks. In the 
 
 **Tests.** `TestAProductionEditionBeginsThoughAStageIsDownToOneMachine`, which stood still before, and `TestOnlyInATrialDoesOnePeerSufficeAtAHaltAndOnlyAMemberOfTheLastStep`. The simulated organiser no longer calls an edition off while any stage has three.
 
-**Cost.** The halt lasts until the dead have lost their seats, and the mover has fetched a state and replayed: 31 s in each of two runs on real processes.
+**Cost.** The halt lasts until the dead have been silent for 8 s, and the mover has fetched a state and replayed. [The list of needs](../1020-a-stages-needs.md) has since replaced this rule.

@@ -10,8 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
-// A peer that has sat out this long is placed as one without a trainer. Less may be a script's start. It has a deadline too,
-// unless it is known to have failed, or its stage waits for machines.
+// A peer that has sat out this long at least is placed as one without a trainer. Less may be a script's start.
 const offWorkAfter = 20 * time.Second
 
 // Without microbatches it must also have taken this many times as long as it usually does.
@@ -39,8 +38,8 @@ func (o *sittingOut) noteHandIn() {
 	o.usual, o.longest, o.lasted, o.stage = max(o.longest, o.usual/2), 0, 0, nil
 }
 
-// watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun, or is held. Stages that only average
-// may compute for any time, so there the foremost must also have gone far ahead, or the stage be unable to go on without it.
+// watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun, or is held.
+// A trainer has a deadline, unless it is known to have failed, or its stage or a halt waits for it.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
 	c.watchedAt = now
@@ -53,23 +52,22 @@ func (c *Conductor) watchTrainers(now time.Time) {
 	}
 	c.watchSilence(now, elapsed)
 	for _, s := range c.stages {
-		othersWait := s.isNeedy(now) && s.has((*seat).waitsForStep)
+		othersWait, patience := s.isNeedy(now) && s.has((*seat).waitsForStep), s.patienceInNeed()
 		for _, seat := range s.seats {
 			out := &seat.sitsOut
 			if !seat.isHome() {
 				continue
 			}
 			out.lasted += elapsed
-			isAtWork := seat.hasTrainerAtWork() || (isAtHalt && !seat.last.GetStanding().GetUnattended())
+			isAtWork := seat.hasTrainerAtWork(now) || (isAtHalt && !seat.last.GetStanding().GetUnattended())
 			if seat.rests() || isAtWork || (out.stage != s && !out.offWork) {
 				out.lasted, out.since, out.step, out.hasFailed = 0, foremost, s.step, false
 			}
 			out.hasFailed = out.hasFailed || seat.isFenced()
 			out.longest = max(out.longest, out.lasted)
-			isLeftBehind := out.lasted > slowerBy*out.usual && len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
-			holdsStageUp := len(c.stages) > 1 && out.lasted > slowerBy*out.usual && (othersWait || seat.absent && s.last.GetAborted() != "")
-			isAwaited := c.isPipelined() || isLeftBehind || holdsStageUp || (isAtHalt && len(c.stages) > 1)
-			out.idles = isAwaited && out.lasted > offWorkAfter && (out.lasted > s.deadline || out.hasFailed || othersWait || isAtHalt)
+			isAwaited := c.isPipelined() || len(c.stages) > 1 && (isAtHalt || seat.isMissedInAveraging(foremost, othersWait))
+			isUrgent := out.hasFailed || othersWait || isAtHalt
+			out.idles = isAwaited && (out.lasted > max(s.deadline, offWorkAfter) || isUrgent && (out.idles && out.lasted > 0 || out.lasted > patience))
 			offWork := out.idles || seat.hasDeserted(now)
 			if offWork != out.offWork {
 				c.surveyor.NoteWorkers()
@@ -77,6 +75,21 @@ func (c *Conductor) watchTrainers(now time.Time) {
 			out.stage, out.offWork = s, offWork
 		}
 	}
+}
+
+// patienceInNeed doubles with each peer that is off work already, or a stage whose state is slow to load would be sent all that can be spared.
+func (s *stage) patienceInNeed() time.Duration {
+	const mostDoublings = 8
+	return offWorkAfter << min(mostDoublings, s.count(func(seat *seat) bool { return seat.sitsOut.offWork }))
+}
+
+// isMissedInAveraging reports whether a trainer that may compute for any time has taken too long all the same: its stage cannot go on
+// without it, or the others have gone far ahead, or have long waited for its stage.
+func (s *seat) isMissedInAveraging(foremost uint64, othersWait bool) bool {
+	out, last := s.sitsOut, s.stage.last
+	isBehind := placement.IsFarBehind(out.since, foremost) || s.stage.step < foremost && out.lasted > longestComputing
+	isLeftBehind := last != nil && isBehind && !s.mayHaveTheOnlyWeights()
+	return out.lasted > slowerBy*out.usual && (isLeftBehind || othersWait || s.absent && last.GetAborted() != "")
 }
 
 // watchSilence counts a stage's silence only while another is heard, as the fault may else be the conductor's own.
@@ -109,9 +122,14 @@ func (s *seat) mayHaveTheOnlyWeights() bool {
 	return (s.last.GetHasTrainer() || s.handedInFor > 0) && !s.hasStanding() && s.stage.step <= s.sitsOut.step+1
 }
 
-func (s *seat) hasTrainerAtWork() bool {
-	catchesUp := s.last.GetFetches() && !s.last.GetStanding().GetUnattended()
-	return s.hasHandedIn() || s.waitsForStep() || catchesUp || s.last.GetStanding().GetStuck()
+func (s *seat) hasTrainerAtWork(now time.Time) bool {
+	standing := s.last.GetStanding()
+	isNeeded := standing != nil && s.stage.isNeedy(now)
+	catchesUp := (s.last.GetFetches() || isNeeded && s.pursuit.Behind) && !standing.GetUnattended()
+	if isNeeded && standing.Trainer.GetStep()+1 < s.stage.step { // one that hangs in an update has left its next step's request open
+		return catchesUp || standing.Stuck
+	}
+	return s.hasHandedIn() || s.waitsForStep() || catchesUp || standing.GetStuck()
 }
 
 // waitsForStep is also true while its hand-in is held.

@@ -33,8 +33,18 @@ func (s *stage) needs(now time.Time) []need {
 			disks.Disks = warrant.LeastDisks
 		}
 	}
-	return []need{disks, second}
+	return []need{disks, second, s.tieBreaker()}
 }
+
+// tieBreaker is one more vote, for a stage whose replicas still differ after a replay. Its steps abort meanwhile, so none waits.
+func (s *stage) tieBreaker() (n need) {
+	if s.isTied() {
+		n.Trainers = len(s.parties()) + 1
+	}
+	return n
+}
+
+func (s *stage) isTied() bool { return len(s.last.GetTie()) > 0 && s.last.Aborts() > 1 }
 
 // maySecondItself gives two trainers that the stage has a deadline. One may only be slow to apply a result, or be catching up.
 func (s *stage) maySecondItself(now time.Time) bool {
@@ -64,12 +74,15 @@ func (s *stage) plannersNeed(now time.Time) (all placement.Need) {
 	for _, n := range s.needs(now) {
 		all = all.Max(n.Need)
 	}
+	if slices.ContainsFunc(s.stages, (*stage).isTied) { // no pair is parted for that
+		all.Trainers = max(all.Trainers, 2)
+	}
 	if !controls.IsChanging(s.controls) {
 		return all
 	}
 	trainers := those(s.seats, func(seat *seat) bool { return !seat.isMissed(now) && !seat.sitsOut.offWork && !seat.onlyAggregates() })
 	if len(trainers) != 1 || !s.registrar.SufficesAtHalt(s.index, trainers[0].id) {
-		all.Trainers = 2
+		all.Trainers = max(all.Trainers, 2)
 	}
 	return all
 }

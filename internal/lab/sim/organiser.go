@@ -163,6 +163,9 @@ func (w *world) endTie(r *pb.Receipt) {
 	if len(r.Tie) == 0 || len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 || (w.now < w.calmAt && w.chance(0.7)) {
 		return
 	}
+	if w.isScarce && w.spareMachines() > 0 { // a third can be had
+		return
+	}
 	for _, party := range r.Tie {
 		switch m := w.byID[party.Id]; {
 		case slices.Contains(w.revoked, party.Id) || m == w.archive:

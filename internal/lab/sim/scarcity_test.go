@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -12,7 +13,13 @@ import (
 func scarce(t *testing.T, stages uint32, machines int, hasArchive, overlaps bool, changes ...func(*world)) *world {
 	t.Helper()
 	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560, Overlap: overlaps}
-	w := newScripted(Training, stormy, 0, &pb.Settings{Stages: stages, DeadlineMs: 120_000, Terms: pb.Terms_TERMS_PRODUCTION, Pipeline: pipeline})
+	return scarceUnder(t, &pb.Settings{Stages: stages, Pipeline: pipeline}, machines, hasArchive, changes...)
+}
+
+func scarceUnder(t *testing.T, settings *pb.Settings, machines int, hasArchive bool, changes ...func(*world)) *world {
+	t.Helper()
+	settings.DeadlineMs, settings.Terms = 120_000, pb.Terms_TERMS_PRODUCTION
+	w := newScripted(Training, stormy, 0, settings)
 	w.stateBytes, w.judge.disturbances, w.recruitedAt = 3*int(w.layout.Bytes()), []span{{0, w.calmAt}}, w.calmAt
 	for _, change := range changes {
 		change(w)
@@ -53,10 +60,7 @@ func TestAStageThatFallsToOneTrainerAmidAStepSoonHasASecond(t *testing.T) {
 			t.Run(fmt.Sprintf("one %s, archive %v, overlap %v", name, hasArchive, overlaps), func(t *testing.T) {
 				t.Parallel()
 				w := scarce(t, 2, 5, hasArchive, overlaps)
-				stage := uint32(0)
-				if len(w.crew(stage)) > 2 {
-					stage = 1
-				}
+				stage := smallest(w)
 				victim := w.crew(stage)[1]
 				w.within(t, time.Minute, victim.station.HasStake)
 				lose(victim.machine)
@@ -113,4 +117,56 @@ func TestTwoTrainersAndTwoMoreDisksKeepTwoStagesGoing(t *testing.T) {
 	}
 	commits := w.tally.Commits
 	w.within(t, 3*w.deadline(), func() bool { return w.tally.Commits >= commits+10 })
+}
+
+func smallest(w *world) (stage uint32) {
+	if len(w.crew(1)) < len(w.crew(0)) {
+		return 1
+	}
+	return 0
+}
+
+// Its request for the step ahead stays open, and says that it is alive.
+func TestATrainerThatHangsBetweenTwoStepsIsSoonReplaced(t *testing.T) {
+	t.Parallel()
+	w := scarce(t, 2, 5, false, true, func(w *world) {
+		for i := range w.scripts {
+			w.scripts[i].beatsWhileHung = true
+		}
+	})
+	stage := smallest(w)
+	victim, step := w.crew(stage)[1], w.ledger.lastStep(stage)
+	w.within(t, time.Minute, func() bool {
+		return w.ledger.lastStep(stage) > step && victim.trainer.ahead != nil && victim.trainer.ahead.asking != nil
+	})
+	victim.habits.hungUntil = never
+	w.within(t, 45*time.Second, func() bool { return len(w.ledger.placed(int(stage), math.MaxInt64)) > 2 })
+	commits := w.tally.Commits
+	w.within(t, w.deadline()+time.Minute, func() bool { return w.tally.Commits >= commits+10 })
+}
+
+func TestATieThatRecursGetsAThirdReplicaFromAnotherStage(t *testing.T) {
+	t.Parallel()
+	w := scarce(t, 2, 5, false, false, func(w *world) { w.isScarce = true })
+	w.crew(smallest(w))[1].habits.faultyUntil = never
+	w.within(t, 2*w.deadline(), func() bool { return w.tally.Tied > 1 })
+	commits := w.tally.Commits
+	if w.within(t, 3*w.deadline(), func() bool { return w.tally.Commits >= commits+10 }); w.tally.Revoked > 0 {
+		t.Error("it took the organiser")
+	}
+}
+
+// Here the other stage's trainers wait for it, as those of a pipeline of the user's own would.
+func TestAStageThatOnlyAveragesGetsTrainersOnceItsOwnHaveLongBeenSilent(t *testing.T) {
+	t.Parallel()
+	w := scarceUnder(t, &pb.Settings{Stages: 2}, 8, false)
+	for _, p := range w.crew(1) {
+		loseTrainer(w, p.machine, 0)
+	}
+	w.within(t, time.Minute, func() bool { return w.ledger.lastStep(0) > w.ledger.lastStep(1) })
+	step := w.ledger.lastStep(0)
+	w.within(t, 30*time.Minute, func() bool {
+		last := w.ledger.receipt(1, w.ledger.lastStep(1))
+		return last.Step > step && last.Aborted == ""
+	})
 }
