@@ -373,3 +373,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [The ledger counts the data](1041-the-ledger-counts-the-data.md)
 - [A model may follow the step](1060-a-model-may-follow-the-step.md)
 - [Calm weights](1061-calm-weights.md)
+- [A stage's needs are one list](1020-a-stages-needs.md)

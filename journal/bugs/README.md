@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [Latecomers check a pipeline's last step only together](latecomers-check-several-stages-only-together.md)
 - [The probe cannot judge some models](the-probe-cannot-judge-some-models.md)
 - [Padding that a module derives from its tokens has an honest kernel outvoted](derived-padding-outvotes-an-honest-kernel.md)
 - [In a pipeline that 0.3.0 began, aborts still use samples up](an-older-pipeline-uses-its-data-up.md)
@@ -681,6 +682,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A run stands beside peers that could help](a-stage-without-trainers-stops-the-run.md)
+- [A peer without a trainer holds up checkpoints and halts](a-peer-without-a-trainer-holds-up-checkpoints.md)
+- [One newcomer leaves the last step unchecked](a-newcomer-leaves-the-last-step-unchecked.md)
 - [A trainer that waited for a vote never heard of a stop](a-waiting-trainer-hears-nothing.md)
 - [One person's machines never began an edition](one-persons-machines-never-begin-an-edition.md)
 - [A newer trainer hung on an older coordinator](a-newer-trainer-hangs-on-an-older-coordinator.md)
@@ -834,6 +838,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A long cut moves peers that have their weights](a-long-cut-moves-peers-that-have-their-weights.md)
+- [A latecomer stalls a finished run](a-latecomer-stalls-a-finished-run.md)
 - [Frozen layers had autocast outvoted](frozen-layers-outvote-autocast.md)
 - [A probe wrote to frozen weights](a-probe-writes-to-frozen-weights.md)
 - [An older coordinator struck no credit](an-older-coordinator-strikes-no-credit.md)

@@ -1,6 +1,6 @@
 # A long cut moves peers that have their weights
 
-**Fixed.** SPEED
+**Fixed.** PROMISE
 
 **Found by** a model testing a run of 640 volunteers.
 

@@ -1,6 +1,6 @@
 # One newcomer leaves the last step unchecked
 
-**Fixed.** PROMISE
+**Fixed.** HANG
 
 **Found by** a model testing production runs from outside.
 

@@ -1,6 +1,6 @@
 # A peer without a trainer holds up checkpoints and halts
 
-**Fixed.** PROMISE
+**Fixed.** HANG
 
 **Found by** the simulator's story `scarcity`.
 

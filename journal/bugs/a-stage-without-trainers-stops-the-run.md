@@ -1,6 +1,6 @@
 # A run stands beside peers that could help
 
-**Fixed.** PROMISE
+**Fixed.** HANG
 
 **Found by** the simulator's `hangs`, and then by a model testing from outside.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func newProduction(t *testing.T, members ...int) *swarm {
@@ -176,4 +177,26 @@ func TestALatecomerSecondsNeitherItsOwnComputerNorAnotherState(t *testing.T) {
 	wrong.join(0).wrong = true
 	wrong.pass(10 * time.Minute)
 	wrong.expectNoneSettled()
+}
+
+func TestLatecomersCheckAPipelinesStagesOneAfterAnother(t *testing.T) {
+	testkit.KnownBug(t, "latecomers-check-several-stages-only-together", "the last step is not settled")
+	s := ended(t, 1, 1)
+	for stage := range 2 {
+		late := s.join(stage)
+		s.pass(time.Minute)
+		late.dead = true
+	}
+	if s.SettledStep(0) != 20 {
+		t.Errorf("the last step is not settled: %v", s.newest())
+	}
+}
+
+func TestLatecomersCheckAPipelinesStagesTogether(t *testing.T) {
+	s := ended(t, 1, 1)
+	s.join(0)
+	s.join(1)
+	if s.pass(time.Minute); s.SettledStep(0) != 20 {
+		t.Errorf("the newest is %v", s.newest())
+	}
 }
