@@ -90,7 +90,8 @@ func (s *seat) owesVote() bool {
 func (s *seat) mayYetVote() bool {
 	stage, at := s.stage, s.standing().GetTrainer()
 	hadFailed := slices.ContainsFunc(stage.last.GetRepairs(), func(r *pb.Repair) bool { return r.Id == s.id })
-	isNear := at != nil && int(at.Stage) == stage.index && at.Step+2 >= stage.step && !s.standing().GetFinishing() && !hadFailed
+	hasEnded := s.standing().GetFinishing() || s.standing().GetUnattended() && s.handedInFor+1 < stage.step
+	isNear := at != nil && int(at.Stage) == stage.index && at.Step+2 >= stage.step && !hasEnded && !hadFailed
 	return isNear && s.isActive() && s.Known() && !s.hasHandedIn() && stage.ballot.Of(s.id) == nil && !stage.isOverdue(stage.tickedAt)
 }
 

@@ -47,7 +47,7 @@ func (s *stage) allWeights() warrant.Weights {
 func (s *seat) replica() warrant.Replica {
 	stint, latest := s.stint(), s.stage.step-1
 	return warrant.Replica{
-		ID: s.id, Name: s.name, Vote: s.stage.ballot.Of(s.id), Counts: s.isMember() && s.Weight() > 0,
+		ID: s.id, Name: s.name, Vote: s.stage.ballot.Of(s.id), Counts: s.isMember() && s.Weight() > 0, IsUnsketched: s.withholdsSketch(),
 		Passes: warrant.Passes{
 			OnLatest: stint.UsedAfter(latest), OnBefore: stint.UsedAfter(latest - 1), AreRevoked: s.revoked && stint.HasWorked,
 			MayBeOnVote: slices.ContainsFunc(s.stage.crews(), func(c *crew.Crew) bool { return c.MayHaveUsed(s.id, latest) }),

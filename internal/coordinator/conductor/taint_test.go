@@ -83,6 +83,15 @@ func TestALateReplicasVoteIsAwaitedBesideALoneWorker(t *testing.T) {
 	s.checkTied()
 }
 
+func TestATrainerThatHasEndedIsNotAwaited(t *testing.T) {
+	s := newSketchedScript(t)
+	s.peers[2].dead, s.peers[1].standing, s.seats[1].handedInFor = true, &pb.Standing{Trainer: &pb.Position{}, Unattended: true}, 0
+	s.show(0, 1, 2)
+	if s.finishStep(); s.outcome.ElapsedMs > 2000 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
 func TestWeightsThatChangeAfterTheirStagesVerdictSpoilTheStep(t *testing.T) {
 	s := newPipelineScript(t, 3)
 	for seat := range s.peers {

@@ -23,10 +23,10 @@ type Weights struct {
 type Replica struct {
 	ID   uint64
 	Name string
-	// Vote may be nil. Counts says that the result has a gradient of it.
-	Vote   *pb.Sketch
-	Counts bool
-	Passes Passes
+	// Vote may be nil. Counts says that the result has a gradient of it, and IsUnsketched that this is known to have come without a sketch.
+	Vote                 *pb.Sketch
+	Counts, IsUnsketched bool
+	Passes               Passes
 }
 
 // Passes are those that a pipeline's worker may have run. Their outputs are in other stages' sums, whatever has become of its own,
@@ -51,8 +51,9 @@ func Weigh(w Weights) *Objection {
 	}
 	t := w.Tally
 	isOutvoted := func(r Replica) bool { return r.Counts && !alarm.Has(t.Winner, r.ID) }
+	isUnheard := func(r Replica) bool { return r.Counts && r.Vote == nil && !r.IsUnsketched } // but by an earlier leader
 	switch {
-	case t.Winner == nil && (t.Tied || !t.Settled && len(t.Camps) > 0):
+	case t.Winner == nil && (t.Tied || !t.Settled && len(t.Camps) > 0 || w.Before != nil && slices.ContainsFunc(w.Replicas, isUnheard)):
 		return &Objection{Why: "no state of the stage's weights had a majority: see which replicas were late"}
 	case t.Winner == nil: // its trainers send no sketches
 		return nil
