@@ -89,7 +89,9 @@ def test_a_pipeline_follows_its_tokens_through_drawn_faults(run, taken, monkeypa
         assert rate == pytest.approx(0.01 * min(1, had / 12))
     first, second = ([order.index(s) for s in samples if s in order] for order in orders)
     assert had == end and first == sorted(set(first)) and second == sorted(set(second))
-    assert history["passed_over"][-1] == first[-1] + second[-1] + 2 - end > 0
+    # With overlap, a glitch may also catch a microbatch of the next step, which is then left out.
+    in_model = sum(receipt.weight for receipt in steps) / SAMPLE_TOKENS
+    assert history["passed_over"][-1] == first[-1] + second[-1] + 2 - in_model > 0
     assert f"passed over {history['passed_over'][-1]:.0f} microbatches" in run.swarm.control("status")
 
 
