@@ -18,4 +18,4 @@ A coordinator refuses to start on a ledger whose level it does not speak. Coordi
 
 **What the test shows.** The linker makes a build of level 11, which differs only in its number. `TestASwarmGoesOnToTheNextProtocolMachineByMachine` takes coordinators and peers to it in a mixed order while steps commit, with no abort, and sees an old peer and an old coordinator refused afterwards.
 On an emulated network, a pipeline of 20 trainers, an archive and three coordinators was restarted on it in a random order, but for one peer, which was then turned away. None of 98 steps aborted, and the longest gap was 2.9 s.
-No message differs yet, so nothing reads a plan's level but `status`. The first real change must put it into the orders that need it.
+The first real change was [level 11](1030-what-must-be-exact.md). Since then a new run begins at the newest level, as it has nobody to wait for.

@@ -374,3 +374,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A model may follow the step](1060-a-model-may-follow-the-step.md)
 - [Calm weights](1061-calm-weights.md)
 - [A stage's needs are one list](1020-a-stages-needs.md)
+- [What must be exact travels exactly](1030-what-must-be-exact.md)

@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [Until a stored run speaks protocol 11, its extra values are still coded](extra-values-are-coded-at-level-10.md)
 - [Latecomers check a pipeline's last step only together](latecomers-check-several-stages-only-together.md)
 - [The probe cannot judge some models](the-probe-cannot-judge-some-models.md)
 - [Padding that a module derives from its tokens has an honest kernel outvoted](derived-padding-outvotes-an-honest-kernel.md)
@@ -210,6 +211,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [Under two bits a value, statistics, marks and figures came back as noise](few-bits-spoil-the-extra-values.md)
+- [A pipeline dropped a small balancing term](a-pipeline-drops-a-small-balancing-term.md)
 - [Going back an edition ended the precedent](going-back-an-edition-ends-the-precedent.md)
 - [The probe passed a reversed gradient](the-probe-passes-a-reversed-gradient.md)
 - [Quotation marks joined a TSV's rows](quotes-join-a-tsvs-rows.md)
@@ -626,6 +629,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [With several optimizers, two schedules crashed](several-optimizers-lack-two-schedules.md)
 - [A model that follows the step had its trainers outvoted](a-model-that-follows-the-step-is-outvoted.md)
 - [Padding had an honest kernel outvoted](padding-outvotes-an-honest-kernel.md)
 - [A data-parallel mixture's 33rd source ended every trainer](a-33rd-source-ends-the-trainers.md)
@@ -838,6 +842,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A scrub lengthened a state that had just been fetched](a-scrub-lengthens-a-fetched-state.md)
+- [An absent machine held the protocol's level back, and `status` said nothing](an-absent-machine-holds-the-level-unsaid.md)
 - [A long cut moves peers that have their weights](a-long-cut-moves-peers-that-have-their-weights.md)
 - [A latecomer stalls a finished run](a-latecomer-stalls-a-finished-run.md)
 - [Frozen layers had autocast outvoted](frozen-layers-outvote-autocast.md)

@@ -7,7 +7,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -79,5 +81,18 @@ func TestARecipeThatComesAmidAStepHoldsForIt(t *testing.T) {
 		if !s.hasMember(0) || s.outcome.Exact == nil || s.peers[0].schedule.Exact == nil {
 			t.Errorf("the round had begun: %v, and the outcome is %v", hasBegun, s.outcome)
 		}
+	}
+}
+
+func TestAtLevel10AMarkSurvivesAnyGradient(t *testing.T) {
+	testkit.KnownBug(t, "extra-values-are-coded-at-level-10", "a mark of 0 comes back")
+	values, coding := make([]float32, 4*vector.ChunkValues), quantize.Coding{Bits: leastWithExtras}
+	for i := range len(values) - quantize.BlockValues {
+		if i%48 < 16 {
+			values[i] = float32(1 + i%7)
+		}
+	}
+	if coding.Decode(values, coding.Encode(nil, values, 0), 0); values[len(values)-1] != 0 {
+		t.Errorf("a mark of 0 comes back as %g", values[len(values)-1])
 	}
 }
