@@ -103,7 +103,7 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
         while not faults.over.is_set():
             with drawing:
                 weight, last = next(weights), weight
-            guessed_from[weight] = last if optimizer.next_step > optimizer.steps + 1 else None
+            guessed_from[weight] = last if optimizer.steps_under_way else None
             backward(model, peer.dir.name, optimizer.updates if mode == "local steps" else optimizer.next_step)
             time.sleep(0.01)
             receipt = optimizer.step(weight=weight, loss=1)
@@ -115,12 +115,12 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
     ends = together(train, peers)
     first = new_model()
     states = [(first, nesterov(list(first.parameters())) if mode == "local steps" else adam(first))]
-    gradients = {}
+    gradients, committed = {}, states[:]  # an aborted step has a number, but is none of an optimizer's `steps`
 
     def gradient(name, step, weight):
         model = copy.deepcopy(states[step - 1][0])
         if mode == "local steps":
-            for update in range((step - 1) * LOCAL_STEPS, step * LOCAL_STEPS):
+            for update in range((len(committed) - 1) * LOCAL_STEPS, len(committed) * LOCAL_STEPS):
                 backward(model, name, update)
                 torch.optim.SGD(model.parameters(), lr=local_rate(update)).step()
             return [a.data - b.data for a, b in zip(states[step - 1][0].parameters(), model.parameters(), strict=True)]
@@ -136,8 +136,9 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
             continue
         shares = [[m.weight * g for g in gradient(m.name, receipt.step, m.weight)] for m in receipt.members if m.weight]
         states.append(stepped(states[-1], [sum(parts) / receipt.weight for parts in zip(*shares, strict=True)]))
+        committed.append(states[-1])
     for steps, model in ends:
-        torch.testing.assert_close(model.state_dict(), states[steps][0].state_dict(), rtol=0, atol=1e-4)
+        torch.testing.assert_close(model.state_dict(), committed[steps][0].state_dict(), rtol=0, atol=1e-4)
     assert not any(drop.reason == "diverged" for receipt in receipts for drop in receipt.dropped)
 
 

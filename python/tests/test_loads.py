@@ -417,12 +417,13 @@ def test_a_gathered_batch_may_have_a_tensor_for_its_weight_but_no_negative_one(s
 @pytest.mark.parametrize("kind", ["optimizer", "diloco", "stage"])
 def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, monkeypatch, kind, reader):
     _, ada = swarm_of(None, "ada", **({"microbatches": 1, "activation_bytes": 1000} if kind == "stage" else {}))
-    inner, shown, loads = sgd(model := new_model()), [], []
+    inner, shown, loads, loads_in_reads = sgd(model := new_model()), [], [], []
 
     def read(_=None):
+        """An assertion here would name pytest's modules, all of which each update would then search for state."""
         before = len(loads)
         shown.append(wrapper.steps)
-        assert len(loads) == before
+        loads_in_reads.extend(loads[before:])
 
     inner.register_step_post_hook(lambda *_: wrapper and (read() if reader == "hook" else together(read, [0])))
     wrapper = None
@@ -439,6 +440,7 @@ def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, monk
     monkeypatch.setattr(Replica, "_load", lambda replica, reply: loads.append(reply) or load(replica, reply))
     while wrapper.steps < 3:
         wrapper.step() if kind == "stage" else take_step(model, wrapper)
+    assert not loads_in_reads
     # If these steps take seconds, a lone trainer is asked to replay them for a checkpoint.
     assert all(reply.get("again") for reply in loads) and (loads or not restored)
     assert (list(dict.fromkeys(shown)) if loads else shown) == [0, 1, 2]
