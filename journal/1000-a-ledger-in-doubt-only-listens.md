@@ -21,7 +21,7 @@
 4. **The stamp only rises**, and witnesses testify to it. So a disk that lacks only a `rekey`, or the deletion of a checkpoint, is known to be old.
 5. **A pardon notes how far the ledger went.** A receipt is given up if a later pardon's ledger ended before its step, or with an earlier epoch. That needs no hashes, so it holds across steps that no witness has.
 6. **A try changes nothing that the next cannot.** Plans are pooled anew, and the fresh one is made only at the end. Steps that a try took from a witness who knew of no pardon go again when another tells of it. What has been heard is stored, so no later try succeeds without it.
-7. **A command succeeds once a connected witness has stored it.**
+7. **A command succeeds once a connected witness has stored it.** Each setting has the date of its last change, so it comes back even if the run has gone on without that witness.
 
 Package `wayback` has the decisions, and does no I/O.
 
@@ -35,6 +35,7 @@ Package `wayback` has the decisions, and does no I/O.
 | Volunteers keep the plans from 64 steps before the hindmost stage's | All that the ledger keeps: up to 4,096 of 5 KB, listed to 640 peers at each change. For older steps, receipts say who was in which stage. |
 | A fresh plan's number is the clock's | A leap of 2^20, as before. A second way back from the same backup would use the first one's numbers again. |
 | The backup's stamp is that of its records | The database's revision. The oracle showed that the backup then passes for a witness with news. |
+| Settings have dates | Comparing the controls whole, with their version where the branches parted. That was built first, and [lost a late witness's commands](bugs/a-late-witnesss-commands-are-lost.md) in three ways. |
 | A checkpoint beyond the last receipt counts as lacking | Dropping it. The oracle showed that a late witness then brings the steps without it. |
 | A coordinator's memo alone does not demand `--force` for one last step | That was the rule before. A proof failed once by it, under load, with one step lacking that no witness had. The likely cause is a kill between sealing a receipt and sending it. If anybody is absent, it takes `--without-absent`. |
 
@@ -53,6 +54,7 @@ While the code was new it found six more faults: the two above, given-up deals t
 
 - If every disk that confirmed a step goes back and no witness returns, the step is decided again. If the new branch and the witnesses' then have no neighbouring steps, only their epochs can show the fork, and often do not.
 - An image from before a `--force` cannot tell that a variable which is still there has been used.
-- After a recovery has gone on without a witness, that witness's last changes come back only if the controls have not been changed since. Its receipts of steps before the ledger's last earn no credit.
+- Without an archive, [a pipeline's step may reach only some stages](bugs/a-pipelines-half-heard-step-needs-force.md).
+- After a recovery has gone on without a witness, its receipts of steps before the ledger's last earn no credit.
 - A pardon of 0.3.0 noted no steps. If none followed it, those between its last checkpoint and the pardon do not come back.
 - A reboot still waits for witnesses, as [541](541-the-archive-is-a-witness.md#what-is-impossible) argues it must.

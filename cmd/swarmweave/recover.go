@@ -36,11 +36,11 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if len(back.Absent) > 0 {
 		fmt.Fprintf(os.Stderr, "%d have not called: %s.\n", len(back.Absent), strings.Join(back.Absent, ", "))
 	}
-	if back.Overtaken {
-		fmt.Fprintln(os.Stderr, "A witness had changes such as `set` makes that the last recovery went on without. Others have been made since, and those hold: check `swarmweave status`.")
-	}
 	if back.Unfinished != "" {
 		return errors.New("the run still stands. " + back.Unfinished)
+	}
+	if back.Unclaimed != "" {
+		fmt.Fprintf(os.Stderr, "No witness had yet been given %s, so the run goes on without. Repeat any command that did not succeed.\n", back.Unclaimed)
 	}
 	if back.EndsInvites {
 		fmt.Fprintln(os.Stderr, "Invites with a lower --uses than the default enrol nobody more, as they may have been spent: print new ones.")

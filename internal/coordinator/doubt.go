@@ -44,9 +44,9 @@ func (c *credence) hasStamp(t *pb.Testimony) bool {
 	return t.Stamp == nil || !isBeyond(t, c.stamp.Load())
 }
 
-// isBeyond compares the controls too, as a recovery outranks all stamps before it, even those that it has not had.
+// isBeyond compares the dates too, as a ledger that has gone on without a witness has outrun that one's stamp.
 func isBeyond(t, own *pb.Testimony) bool {
-	return t.Stamp.Compare(own.GetStamp()) > 0 || t.ControlsVersion > own.GetControlsVersion()
+	return t.Stamp.Compare(own.GetStamp()) > 0 || wayback.HasLater(t.Dates, own.GetDates())
 }
 
 func (c *Coordinator) ledgerIsOld() bool { return wayback.IsInDoubt(c.credence.record.Load()) }

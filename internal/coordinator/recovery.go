@@ -38,8 +38,8 @@ type Recovered struct {
 	MissingCode []uint64 `json:"missing_code,omitempty"`
 	// Absent has the IDs of the archives, and of the last plan's peers, that have not called.
 	Absent []string `json:"absent,omitempty"`
-	// Overtaken says that a late witness had changes of the controls, which later ones have made void.
-	Overtaken bool `json:"overtaken,omitempty"`
+	// Unclaimed is a last step or change that the run goes on without, as no witness that has called had been given it.
+	Unclaimed string `json:"unclaimed,omitempty"`
 	// EndsInvites says that those with few uses enrol nobody more.
 	EndsInvites bool `json:"ends_invites,omitempty"`
 	// Unfinished says why the run still stands.
@@ -117,7 +117,10 @@ func (c *Coordinator) sumUp(ctx context.Context, request RecoverRequest, recover
 	if err != nil {
 		return err
 	}
-	into.Witnesses, into.Receipts, into.Overtaken, into.LastSteps = len(heard), into.Receipts+recovery.Receipts, into.Overtaken || recovery.Overtaken, nil
+	into.Witnesses, into.Receipts, into.Unclaimed, into.LastSteps = len(heard), into.Receipts+recovery.Receipts, "", nil
+	if recovery.Unclaimed != nil {
+		into.Unclaimed = describe(recovery.Unclaimed)
+	}
 	for _, receipt := range last {
 		into.LastSteps = append(into.LastSteps, receipt.GetStep())
 	}
@@ -141,7 +144,7 @@ func (c *Coordinator) sumUp(ctx context.Context, request RecoverRequest, recover
 		into.Unfinished = fmt.Sprintf("Later steps may be known to %d of the last plan's %d peers, and %d archives, which have not called. %s",
 			len(r.absent), r.known, len(r.absentArchives), cure)
 	case recovery.Unclaimed != nil && len(into.Absent) > 0:
-		into.Unfinished = fmt.Sprintf("Only those who have not called can have %s. %s", describe(recovery.Unclaimed), cure)
+		into.Unfinished = fmt.Sprintf("Only those who have not called can have %s. %s", into.Unclaimed, cure)
 	case len(heard) == 0:
 		into.Unfinished = "No peer or archive has called, and any may know of later steps. " + cure
 	}

@@ -26,8 +26,9 @@ func (c *Coordinator) sealOf(t *pb.Testimony) []byte {
 		sealed = binary.BigEndian.AppendUint64(sealed, n)
 	}
 	if t.Stamp != nil { // earlier releases sealed none
-		for _, n := range []uint64{t.Stamp.Lineage, uint64(t.Stamp.Revision), t.ControlsVersion} {
-			sealed = binary.BigEndian.AppendUint64(sealed, n)
+		sealed = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(sealed, t.Stamp.Lineage), uint64(t.Stamp.Revision))
+		for _, date := range t.Dates {
+			sealed = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(sealed, date.Setting), date.At)
 		}
 	}
 	return c.authority.Seal(sealed)[:sealBytes]
@@ -76,7 +77,10 @@ func (c *Coordinator) atMost(shown []*pb.Testimony) []*pb.Testimony {
 	return shown[:min(len(shown), int(c.ledger.Settings().Stages)+4)]
 }
 
-func (c *Coordinator) isSealed(t *pb.Testimony) bool { return hmac.Equal(t.Seal, c.sealOf(t)) }
+// isSealed refuses the fields that a seal of its kind does not cover.
+func (c *Coordinator) isSealed(t *pb.Testimony) bool {
+	return hmac.Equal(t.Seal, c.sealOf(t)) && t.ControlsVersion == 0 && (t.Stamp != nil || len(t.Dates) == 0)
+}
 
 // believe returns those of a peer's testimonies that a coordinator has sealed.
 func (c *Coordinator) believe(shown []*pb.Testimony) (sealed []*pb.Testimony) {

@@ -204,7 +204,7 @@ func (x Drop_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drop_Reason.Descriptor instead.
 func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Settings are what a run is created with. Controls may replace a few of them.
@@ -843,7 +843,9 @@ type Controls struct {
 	// The steps after which the last few editions began. Archives keep their checkpoints.
 	Boundaries []uint64 `protobuf:"varint,597,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// These replace the Settings', unless they are zero.
-	Terms         Terms `protobuf:"varint,540,opt,name=terms,proto3,enum=swarmweave.v1.Terms" json:"terms,omitempty"`
+	Terms Terms `protobuf:"varint,540,opt,name=terms,proto3,enum=swarmweave.v1.Terms" json:"terms,omitempty"`
+	// In the order of the settings. Earlier releases noted none.
+	Dates         []*Date `protobuf:"bytes,1000,rep,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1048,68 @@ func (x *Controls) GetTerms() Terms {
 	return Terms_TERMS_EARLIER
 }
 
+func (x *Controls) GetDates() []*Date {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
+// A Date says when a setting was last changed: see package wayback.
+type Date struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of its field in the Controls.
+	Setting uint32 `protobuf:"varint,1,opt,name=setting,proto3" json:"setting,omitempty"`
+	// In Unix microseconds, or else just after the one before.
+	At            uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Date) Reset() {
+	*x = Date{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Date) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Date) ProtoMessage() {}
+
+func (x *Date) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Date.ProtoReflect.Descriptor instead.
+func (*Date) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Date) GetSetting() uint32 {
+	if x != nil {
+		return x.Setting
+	}
+	return 0
+}
+
+func (x *Date) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // A Plan places peers. It is in force from its first step until a newer plan's.
 type Plan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1066,7 +1130,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1142,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1155,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Plan) GetVersion() uint64 {
@@ -1156,7 +1220,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1232,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1245,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Slice) GetGroup() uint32 {
@@ -1231,7 +1295,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1307,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1320,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Drop) GetId() uint64 {
@@ -1322,7 +1386,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1398,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1411,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scale) GetWeight() float64 {
@@ -1384,7 +1448,7 @@ type Course struct {
 
 func (x *Course) Reset() {
 	*x = Course{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1460,7 @@ func (x *Course) String() string {
 func (*Course) ProtoMessage() {}
 
 func (x *Course) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1473,7 @@ func (x *Course) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Course.ProtoReflect.Descriptor instead.
 func (*Course) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Course) GetLearningRate() float32 {
@@ -1524,7 +1588,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1600,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1613,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -1929,7 +1993,7 @@ type Conduct struct {
 
 func (x *Conduct) Reset() {
 	*x = Conduct{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2005,7 @@ func (x *Conduct) String() string {
 func (*Conduct) ProtoMessage() {}
 
 func (x *Conduct) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2018,7 @@ func (x *Conduct) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
 func (*Conduct) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Conduct) GetId() uint64 {
@@ -1996,7 +2060,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2072,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2085,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -2049,7 +2113,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2125,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2138,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -2111,7 +2175,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2187,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2200,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Dataset) GetName() string {
@@ -2174,7 +2238,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2250,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2263,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -2238,8 +2302,10 @@ type Testimony struct {
 	DoubtfulFrom uint64 `protobuf:"varint,7,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
 	// The end of a deal. Its epoch is only the first since the last pardon.
 	Dealt uint64 `protobuf:"varint,8,opt,name=dealt,proto3" json:"dealt,omitempty"`
-	// That of an inventory, and the version of its controls. Its epoch is as a deal's.
-	Stamp           *Stamp `protobuf:"bytes,1000,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// That of an inventory, with the dates of its controls. Its epoch is as a deal's.
+	Stamp *Stamp  `protobuf:"bytes,1000,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Dates []*Date `protobuf:"bytes,1002,rep,name=dates,proto3" json:"dates,omitempty"`
+	// Never sealed. It is that which a receipt's proof has named.
 	ControlsVersion uint64 `protobuf:"varint,1001,opt,name=controls_version,json=controlsVersion,proto3" json:"controls_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2247,7 +2313,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2325,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2338,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -2338,6 +2404,13 @@ func (x *Testimony) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *Testimony) GetDates() []*Date {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
 func (x *Testimony) GetControlsVersion() uint64 {
 	if x != nil {
 		return x.ControlsVersion
@@ -2363,7 +2436,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2448,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2461,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -2447,7 +2520,7 @@ type Council struct {
 
 func (x *Council) Reset() {
 	*x = Council{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2532,7 @@ func (x *Council) String() string {
 func (*Council) ProtoMessage() {}
 
 func (x *Council) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2545,7 @@ func (x *Council) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Council.ProtoReflect.Descriptor instead.
 func (*Council) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Council) GetFormed() uint32 {
@@ -2510,7 +2583,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2595,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2608,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Proof) GetDealt() *Dealt {
@@ -2578,7 +2651,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2663,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2676,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -2644,7 +2717,7 @@ type Credence struct {
 	Doubt *Doubt `protobuf:"bytes,1000,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// In order. Earlier releases listed none.
 	Pardons []*Pardon `protobuf:"bytes,1001,rep,name=pardons,proto3" json:"pardons,omitempty"`
-	// Since the last pardon: of each lineage, the stamp and the controls of the newest copy that a recovery has had.
+	// Since the last pardon: of each lineage, the stamp of the newest copy that a recovery has had.
 	Taken         []*Testimony `protobuf:"bytes,1002,rep,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2652,7 +2725,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2737,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2750,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -2783,7 +2856,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2868,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2881,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Doubt) GetIsRestored() bool {
@@ -2862,7 +2935,7 @@ type Pardon struct {
 
 func (x *Pardon) Reset() {
 	*x = Pardon{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2947,7 @@ func (x *Pardon) String() string {
 func (*Pardon) ProtoMessage() {}
 
 func (x *Pardon) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2960,7 @@ func (x *Pardon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pardon.ProtoReflect.Descriptor instead.
 func (*Pardon) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Pardon) GetEpoch() uint64 {
@@ -2934,7 +3007,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3019,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3032,7 @@ func (x *Plan_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Group.ProtoReflect.Descriptor instead.
 func (*Plan_Group) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Plan_Group) GetPeers() []uint64 {
@@ -2978,7 +3051,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3063,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3076,7 @@ func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Stage.ProtoReflect.Descriptor instead.
 func (*Plan_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Plan_Stage) GetGroups() []*Plan_Group {
@@ -3043,7 +3116,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3128,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3141,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -3181,7 +3254,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3266,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3279,7 @@ func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Totals.ProtoReflect.Descriptor instead.
 func (*Receipt_Totals) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Receipt_Totals) GetMembers() uint32 {
@@ -3243,7 +3316,7 @@ type Receipt_Voter struct {
 
 func (x *Receipt_Voter) Reset() {
 	*x = Receipt_Voter{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3328,7 @@ func (x *Receipt_Voter) String() string {
 func (*Receipt_Voter) ProtoMessage() {}
 
 func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3341,7 @@ func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Voter.ProtoReflect.Descriptor instead.
 func (*Receipt_Voter) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 2}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *Receipt_Voter) GetId() uint64 {
@@ -3311,7 +3384,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[31]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3396,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[31]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3409,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -3400,7 +3473,7 @@ type Dossier_Input struct {
 
 func (x *Dossier_Input) Reset() {
 	*x = Dossier_Input{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[32]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3485,7 @@ func (x *Dossier_Input) String() string {
 func (*Dossier_Input) ProtoMessage() {}
 
 func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[32]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3498,7 @@ func (x *Dossier_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier_Input.ProtoReflect.Descriptor instead.
 func (*Dossier_Input) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Dossier_Input) GetStep() uint64 {
@@ -3461,7 +3534,7 @@ type Doubt_Start struct {
 
 func (x *Doubt_Start) Reset() {
 	*x = Doubt_Start{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[33]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3546,7 @@ func (x *Doubt_Start) String() string {
 func (*Doubt_Start) ProtoMessage() {}
 
 func (x *Doubt_Start) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[33]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3559,7 @@ func (x *Doubt_Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt_Start.ProtoReflect.Descriptor instead.
 func (*Doubt_Start) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Doubt_Start) GetLastSteps() []uint64 {
@@ -3560,7 +3633,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
 	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\x12\x0f\n" +
 	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\x12&\n" +
-	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\xda\b\n" +
+	"\x0eonly_published\x18\xc4\x04 \x01(\bR\ronlyPublished\"\x86\t\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -3595,11 +3668,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"boundaries\x18\xd5\x04 \x03(\x04R\n" +
 	"boundaries\x12+\n" +
-	"\x05terms\x18\x9c\x04 \x01(\x0e2\x14.swarmweave.v1.TermsR\x05terms\"?\n" +
+	"\x05terms\x18\x9c\x04 \x01(\x0e2\x14.swarmweave.v1.TermsR\x05terms\x12*\n" +
+	"\x05dates\x18\xe8\a \x03(\v2\x13.swarmweave.v1.DateR\x05dates\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
-	"\rSTATE_STOPPED\x10\x02J\x06\b\xed\x04\x10\xee\x04\"\xe5\x02\n" +
+	"\rSTATE_STOPPED\x10\x02J\x06\b\xed\x04\x10\xee\x04\"0\n" +
+	"\x04Date\x12\x18\n" +
+	"\asetting\x18\x01 \x01(\rR\asetting\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\"\xe5\x02\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -3771,7 +3848,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Dealt\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x126\n" +
 	"\ttestimony\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x123\n" +
-	"\bdatasets\x18\xc8\x01 \x03(\v2\x16.swarmweave.v1.DatasetR\bdatasets\"\xb4\x02\n" +
+	"\bdatasets\x18\xc8\x01 \x03(\v2\x16.swarmweave.v1.DatasetR\bdatasets\"\xe0\x02\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x12\n" +
@@ -3782,6 +3859,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\rdoubtful_from\x18\a \x01(\x04R\fdoubtfulFrom\x12\x14\n" +
 	"\x05dealt\x18\b \x01(\x04R\x05dealt\x12+\n" +
 	"\x05stamp\x18\xe8\a \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x12*\n" +
+	"\x05dates\x18\xea\a \x03(\v2\x13.swarmweave.v1.DateR\x05dates\x12*\n" +
 	"\x10controls_version\x18\xe9\a \x01(\x04R\x0fcontrolsVersion\"\x81\x03\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
@@ -3857,7 +3935,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Terms)(0),             // 0: swarmweave.v1.Terms
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -3869,124 +3947,127 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*InviteUse)(nil),      // 7: swarmweave.v1.InviteUse
 	(*Edition)(nil),        // 8: swarmweave.v1.Edition
 	(*Controls)(nil),       // 9: swarmweave.v1.Controls
-	(*Plan)(nil),           // 10: swarmweave.v1.Plan
-	(*Slice)(nil),          // 11: swarmweave.v1.Slice
-	(*Drop)(nil),           // 12: swarmweave.v1.Drop
-	(*Scale)(nil),          // 13: swarmweave.v1.Scale
-	(*Course)(nil),         // 14: swarmweave.v1.Course
-	(*Receipt)(nil),        // 15: swarmweave.v1.Receipt
-	(*Conduct)(nil),        // 16: swarmweave.v1.Conduct
-	(*Account)(nil),        // 17: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 18: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 19: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 20: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 21: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 22: swarmweave.v1.Dossier
-	(*Council)(nil),        // 23: swarmweave.v1.Council
-	(*Proof)(nil),          // 24: swarmweave.v1.Proof
-	(*Stamp)(nil),          // 25: swarmweave.v1.Stamp
-	(*Credence)(nil),       // 26: swarmweave.v1.Credence
-	(*Doubt)(nil),          // 27: swarmweave.v1.Doubt
-	(*Pardon)(nil),         // 28: swarmweave.v1.Pardon
-	(*Plan_Group)(nil),     // 29: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 30: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 31: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 32: swarmweave.v1.Receipt.Totals
-	(*Receipt_Voter)(nil),  // 33: swarmweave.v1.Receipt.Voter
-	(*Account_Line)(nil),   // 34: swarmweave.v1.Account.Line
-	(*Dossier_Input)(nil),  // 35: swarmweave.v1.Dossier.Input
-	(*Doubt_Start)(nil),    // 36: swarmweave.v1.Doubt.Start
-	(*WeightsFile)(nil),    // 37: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 38: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 39: swarmweave.v1.Suspension
-	(*Harm)(nil),           // 40: swarmweave.v1.Harm
-	(*Waiver)(nil),         // 41: swarmweave.v1.Waiver
-	(*Span)(nil),           // 42: swarmweave.v1.Span
-	(*Verdict)(nil),        // 43: swarmweave.v1.Verdict
-	(*ValueSpan)(nil),      // 44: swarmweave.v1.ValueSpan
-	(*Intake)(nil),         // 45: swarmweave.v1.Intake
-	(*StepKey)(nil),        // 46: swarmweave.v1.StepKey
-	(*Repair)(nil),         // 47: swarmweave.v1.Repair
-	(*Rollback)(nil),       // 48: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 49: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 50: swarmweave.v1.Guard
-	(*Mark)(nil),           // 51: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 52: swarmweave.v1.Contribution
+	(*Date)(nil),           // 10: swarmweave.v1.Date
+	(*Plan)(nil),           // 11: swarmweave.v1.Plan
+	(*Slice)(nil),          // 12: swarmweave.v1.Slice
+	(*Drop)(nil),           // 13: swarmweave.v1.Drop
+	(*Scale)(nil),          // 14: swarmweave.v1.Scale
+	(*Course)(nil),         // 15: swarmweave.v1.Course
+	(*Receipt)(nil),        // 16: swarmweave.v1.Receipt
+	(*Conduct)(nil),        // 17: swarmweave.v1.Conduct
+	(*Account)(nil),        // 18: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 19: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 20: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 21: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 22: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 23: swarmweave.v1.Dossier
+	(*Council)(nil),        // 24: swarmweave.v1.Council
+	(*Proof)(nil),          // 25: swarmweave.v1.Proof
+	(*Stamp)(nil),          // 26: swarmweave.v1.Stamp
+	(*Credence)(nil),       // 27: swarmweave.v1.Credence
+	(*Doubt)(nil),          // 28: swarmweave.v1.Doubt
+	(*Pardon)(nil),         // 29: swarmweave.v1.Pardon
+	(*Plan_Group)(nil),     // 30: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 31: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 32: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 33: swarmweave.v1.Receipt.Totals
+	(*Receipt_Voter)(nil),  // 34: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 35: swarmweave.v1.Account.Line
+	(*Dossier_Input)(nil),  // 36: swarmweave.v1.Dossier.Input
+	(*Doubt_Start)(nil),    // 37: swarmweave.v1.Doubt.Start
+	(*WeightsFile)(nil),    // 38: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 39: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 40: swarmweave.v1.Suspension
+	(*Harm)(nil),           // 41: swarmweave.v1.Harm
+	(*Waiver)(nil),         // 42: swarmweave.v1.Waiver
+	(*Span)(nil),           // 43: swarmweave.v1.Span
+	(*Verdict)(nil),        // 44: swarmweave.v1.Verdict
+	(*ValueSpan)(nil),      // 45: swarmweave.v1.ValueSpan
+	(*Intake)(nil),         // 46: swarmweave.v1.Intake
+	(*StepKey)(nil),        // 47: swarmweave.v1.StepKey
+	(*Repair)(nil),         // 48: swarmweave.v1.Repair
+	(*Rollback)(nil),       // 49: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 50: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 51: swarmweave.v1.Guard
+	(*Mark)(nil),           // 52: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 53: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	37, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	38, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	38, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	39, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.terms:type_name -> swarmweave.v1.Terms
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	39, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	40, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
-	41, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	42, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	42, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	42, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	43, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	40, // 5: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	41, // 6: swarmweave.v1.Controls.harm:type_name -> swarmweave.v1.Harm
+	42, // 7: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	43, // 8: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	43, // 9: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	43, // 10: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	44, // 11: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	8,  // 12: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	8,  // 13: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	8,  // 14: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
 	0,  // 15: swarmweave.v1.Controls.terms:type_name -> swarmweave.v1.Terms
-	30, // 16: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	9,  // 17: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	2,  // 18: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	13, // 19: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
-	44, // 20: swarmweave.v1.Receipt.exact:type_name -> swarmweave.v1.ValueSpan
-	31, // 21: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	11, // 22: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	11, // 23: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	12, // 24: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	31, // 25: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	32, // 26: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	8,  // 27: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	45, // 28: swarmweave.v1.Receipt.intake:type_name -> swarmweave.v1.Intake
-	46, // 29: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
-	47, // 30: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
-	48, // 31: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	24, // 32: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
-	49, // 33: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	49, // 34: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 35: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	13, // 36: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	33, // 37: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	50, // 38: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 39: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
-	16, // 40: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	34, // 41: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	21, // 42: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	19, // 43: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	21, // 44: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	19, // 45: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	51, // 46: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	25, // 47: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
-	21, // 48: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	21, // 49: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	21, // 50: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	21, // 51: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	35, // 52: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	21, // 53: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
-	20, // 54: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	21, // 55: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	25, // 56: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	27, // 57: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
-	28, // 58: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	21, // 59: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
-	25, // 60: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
-	36, // 61: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
-	21, // 62: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
-	21, // 63: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
-	29, // 64: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 65: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	52, // 66: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	20, // 67: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	10, // 16: swarmweave.v1.Controls.dates:type_name -> swarmweave.v1.Date
+	31, // 17: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	9,  // 18: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	2,  // 19: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	14, // 20: swarmweave.v1.Scale.lately:type_name -> swarmweave.v1.Scale
+	45, // 21: swarmweave.v1.Receipt.exact:type_name -> swarmweave.v1.ValueSpan
+	32, // 22: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	12, // 23: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	12, // 24: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	13, // 25: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	32, // 26: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	33, // 27: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	8,  // 28: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	46, // 29: swarmweave.v1.Receipt.intake:type_name -> swarmweave.v1.Intake
+	47, // 30: swarmweave.v1.Receipt.key:type_name -> swarmweave.v1.StepKey
+	48, // 31: swarmweave.v1.Receipt.repairs:type_name -> swarmweave.v1.Repair
+	49, // 32: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	25, // 33: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
+	50, // 34: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	50, // 35: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 36: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	14, // 37: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	34, // 38: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	51, // 39: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	15, // 40: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
+	17, // 41: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	35, // 42: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	22, // 43: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	20, // 44: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	22, // 45: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	20, // 46: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	52, // 47: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	26, // 48: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
+	10, // 49: swarmweave.v1.Testimony.dates:type_name -> swarmweave.v1.Date
+	22, // 50: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	22, // 51: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	22, // 52: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	22, // 53: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	36, // 54: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	22, // 55: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
+	21, // 56: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	22, // 57: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	26, // 58: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	28, // 59: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	29, // 60: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	22, // 61: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
+	26, // 62: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	37, // 63: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	22, // 64: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	22, // 65: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	30, // 66: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 67: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	53, // 68: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	21, // 69: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -4001,18 +4082,18 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_step_proto_init()
 	file_swarmweave_v1_intake_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

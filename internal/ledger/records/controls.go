@@ -3,15 +3,22 @@ package records
 import (
 	"context"
 	"errors"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // ChangeControls stores what change makes of the organiser's controls, and returns it.
 func (b *Book) ChangeControls(ctx context.Context, change func(*pb.Controls) *pb.Controls) (*pb.Controls, error) {
-	return update(ctx, b, controlsKey, change)
+	return update(ctx, b, controlsKey, func(kept *pb.Controls) *pb.Controls {
+		if changed := change(kept); changed != kept {
+			return wayback.Dated(kept, changed, uint64(max(0, time.Now().UnixMicro())))
+		}
+		return kept
+	})
 }
 
 // ControlsAtHand returns the newest controls in this coordinator's copy. They are empty if there are none.

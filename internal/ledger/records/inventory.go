@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -77,7 +78,18 @@ func lineageOf(c *pb.Credence) uint64 { return max(c.PardonedBelow, c.RecoveredA
 
 // testimonyGets are what testimonyIn needs first in an outcome.
 func testimonyGets(options ...clientv3.OpOption) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpGet(credenceKey, options...), clientv3.OpGet(stampKey, options...), clientv3.OpGet(controlsKey, options...)}
+	var gets []clientv3.Op
+	for _, key := range []string{credenceKey, stampKey, controlsKey, codeKeysKey} {
+		gets = append(gets, clientv3.OpGet(key, options...))
+	}
+	return gets
+}
+
+// datesOf are those of the controls. The count of handovers passes for the date of setting 0, the key for code.
+func datesOf(controls, codeKeys []byte) ([]*pb.Date, error) {
+	latest, err := decode[pb.Controls](controls)
+	keys, undecoded := decode[pb.CodeKeys](codeKeys)
+	return append([]*pb.Date{{At: uint64(len(keys.GetHandovers()))}}, latest.GetDates()...), errors.Join(err, undecoded)
 }
 
 // testimonyIn goes by the stamp's own key alone, as an earlier release's deletion may take any other away.
@@ -86,8 +98,8 @@ func testimonyIn(found Outcome) (*pb.Testimony, *pb.Credence, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	controls, err := decode[pb.Controls](found.Value(2))
-	t := &pb.Testimony{Epoch: credence.PardonedBelow + 1, Stamp: &pb.Stamp{Lineage: lineageOf(credence)}, ControlsVersion: controls.GetVersion()}
+	dates, err := datesOf(found.Value(2), found.Value(3))
+	t := &pb.Testimony{Epoch: credence.PardonedBelow + 1, Stamp: &pb.Stamp{Lineage: lineageOf(credence)}, Dates: dates}
 	for _, pair := range found.pairs(1) {
 		t.Stamp.Revision = pair.ModRevision
 	}

@@ -120,7 +120,7 @@ func (w *world) goBack() string {
 		w.open()
 	} else {
 		w.wantLeaps(twin, from)
-		w.wentBack, w.pardonedAt = w.at, must(w.book.CredenceAtHand(ctx)).PardonedBelow
+		w.wentBack = w.at
 	}
 	w.claim()
 	w.wantSteps()
@@ -261,8 +261,10 @@ func (c *comeback) noteSteps(lacking *pb.Testimony) {
 	for _, v := range c.returned {
 		for _, r := range v.receipts {
 			if c.twin.has(r) && !slices.Contains(seen, r) && r.Step > uint64(len(c.from.line[r.Stage])) {
-				if mayLack = mayLack || c.proofs[r].ControlsVersion > controls.Version && r.Epoch > c.pardonedAt; r.Edition.GetNumber() <= uint64(len(controls.Editions)) {
+				if r.Edition.GetNumber() <= uint64(len(controls.Editions)) {
 					seen, stagesAt[r.Step] = append(seen, r), stagesAt[r.Step]+1
+				} else {
+					mayLack = true
 				}
 			}
 		}

@@ -13,8 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // A ledger in doubt takes back what its witnesses have kept. It stays in doubt meanwhile, so nothing else writes to it.
@@ -39,8 +41,6 @@ type Recovery struct {
 
 	// Receipts counts those that have come back.
 	Receipts int
-	// Overtaken is as in a wayback.Choice.
-	Overtaken bool
 	// Lacking is something that the ledger has had, and that nobody has given back, or nil.
 	Lacking *pb.Testimony
 	// Unclaimed is the same for a last step or change that no witness has been heard to have seen.
@@ -94,8 +94,9 @@ func (b *Book) Recover(ctx context.Context, evidence Evidence, now time.Time) (*
 	if err == nil {
 		err = r.storeLearnt(ctx, learnt, steps)
 	}
-	if r.Overtaken = choice.Overtaken; err == nil {
-		err = r.review(ctx, append(slices.Clip(evidence.Sealed), r.credence.Lacks), choice.Controls)
+	if err == nil {
+		proved := &pb.Testimony{Epoch: learnt.PardonedBelow + 1, ControlsVersion: steps.ControlsVersion}
+		err = r.review(ctx, append(slices.Clip(evidence.Sealed), r.credence.Lacks, proved), choice.Controls)
 	}
 	return r, err
 }
@@ -104,7 +105,7 @@ func (b *Book) Recover(ctx context.Context, evidence Evidence, now time.Time) (*
 func (r *Recovery) Finish(ctx context.Context, now time.Time) error {
 	resumed, err := resume(r.shelf, r.book.Settings(), now, (*pb.Doubt).GetIsRestored)
 	if err == nil {
-		err = resumed.shelf.put(credenceKey, wayback.Recovered(r.credence, resumed.epoch, resumed.controls.Version))
+		err = resumed.shelf.put(credenceKey, wayback.Recovered(r.credence, resumed.epoch))
 	}
 	if err != nil {
 		return err
@@ -344,7 +345,10 @@ func (r *Recovery) storeLearnt(ctx context.Context, learnt *pb.Credence, steps *
 	for _, dataset := range dealt.Datasets {
 		dataset.Description = named(own.Datasets, dataset.Name).GetDescription()
 	}
-	heard := append(learnt.Doubt.Heard, &pb.Testimony{Epoch: learnt.PardonedBelow + 1, ControlsVersion: steps.ControlsVersion})
+	heard := learnt.Doubt.Heard
+	if latest, _ := decode[pb.Controls](r.shelf[controlsKey]); controls.Level(latest) < wire.Level11 { // a command may have succeeded without any witness
+		heard = append(heard, &pb.Testimony{Epoch: learnt.PardonedBelow + 1, ControlsVersion: steps.ControlsVersion})
+	}
 	if pardons := wayback.Pardons(learnt); len(pardons) > 0 {
 		heard, dealt.End = append(heard, pardons[len(pardons)-1].LastSteps...), max(dealt.End, pardons[len(pardons)-1].Dealt)
 	}
@@ -362,7 +366,7 @@ func (r *Recovery) storeLearnt(ctx context.Context, learnt *pb.Credence, steps *
 }
 
 // review holds the ledger against all that this try and the earlier ones have heard.
-func (r *Recovery) review(ctx context.Context, sealed []*pb.Testimony, controls *pb.Controls) error {
+func (r *Recovery) review(ctx context.Context, sealed []*pb.Testimony, latest *pb.Controls) error {
 	checkpoints, err := r.shelf.checkpoints()
 	if err != nil {
 		return err
@@ -375,7 +379,7 @@ func (r *Recovery) review(ctx context.Context, sealed []*pb.Testimony, controls 
 	}
 	heard := r.credence.Doubt.Heard
 	for i, t := range slices.Concat(heard, wayback.Furthest(r.credence, sealed)) {
-		lacking, err := r.lacking(ctx, t, controls)
+		lacking, err := r.lacking(ctx, t, latest)
 		switch isLast := lacking.GetStamp() != nil || lacking.GetMark() != nil && t.Mark.Step == next(t.Mark.Stage); {
 		case err != nil:
 			return err
@@ -389,15 +393,18 @@ func (r *Recovery) review(ctx context.Context, sealed []*pb.Testimony, controls 
 }
 
 // lacking is the part of a testimony that the ledger does not have, or nil.
-func (r *Recovery) lacking(ctx context.Context, t *pb.Testimony, controls *pb.Controls) (*pb.Testimony, error) {
+func (r *Recovery) lacking(ctx context.Context, t *pb.Testimony, latest *pb.Controls) (*pb.Testimony, error) {
+	dates, err := datesOf(r.shelf[controlsKey], r.shelf[codeKeysKey])
 	switch {
+	case err != nil:
+		return nil, err
 	case t.Mark != nil:
 		if err := r.book.Trace(ctx, t.Mark); errors.Is(err, history.ErrLost) {
 			return &pb.Testimony{Mark: t.Mark}, nil
 		} else if !errors.Is(err, history.ErrTooOld) {
 			return nil, err
 		}
-	case t.ControlsVersion > controls.Version || t.Stamp != nil && !wayback.HasHad(r.credence, t.Stamp):
+	case t.ControlsVersion > latest.Version || wayback.HasLater(t.Dates, dates) || t.Stamp != nil && !wayback.HasHad(r.credence, t.Stamp):
 		return &pb.Testimony{Stamp: &pb.Stamp{}}, nil
 	case t.Revoked > uint64(len(r.shelf.keys(revokedPrefix))):
 		return &pb.Testimony{Plan: t.Plan, Revoked: t.Revoked}, nil

@@ -68,21 +68,20 @@ type witness struct {
 
 type world struct {
 	state
-	random     *rand.Rand
-	settings   *pb.Settings
-	book       *Book
-	term       *Term
-	now        time.Time
-	wentBack   int // the event at which it last did
-	pardons    int
-	pardonedAt uint64 // the epoch of the last
-	images     []*state
-	witnesses  []*witness
-	plans      map[uint64]*pb.Plan // all that any ledger has had
-	proofs     map[*pb.Receipt]*pb.Proof
-	rounds     uint64
-	last       *Copy
-	story      []string
+	random    *rand.Rand
+	settings  *pb.Settings
+	book      *Book
+	term      *Term
+	now       time.Time
+	wentBack  int // the event at which it last did
+	pardons   int
+	images    []*state
+	witnesses []*witness
+	plans     map[uint64]*pb.Plan // all that any ledger has had
+	proofs    map[*pb.Receipt]*pb.Proof
+	rounds    uint64
+	last      *Copy
+	story     []string
 }
 
 const peers = 5

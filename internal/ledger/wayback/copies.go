@@ -52,36 +52,30 @@ func (s *Source) PlansUpTo(c *pb.Credence) uint64 {
 type Choice struct {
 	Base     *Source
 	Controls *pb.Controls
-	// Overtaken says that a late witness had changes of the controls, and that others have been made since without them.
-	Overtaken bool
 }
 
-// Choose takes the newest source, unless an earlier recovery went on without a witness that has now come with more.
-// It notes those in the credence. The epoch is that of the newest step that the ledger will have.
+// Choose takes the newest source, unless an earlier recovery went on without a witness that has now come with more, before any
+// step was decided. It notes those in the credence. The epoch is that of the newest step that the ledger will have.
 func Choose(c *pb.Credence, ranked []*Source, epoch uint64) Choice {
-	newest := ranked[0]
-	choice := Choice{Base: newest, Controls: newest.Controls}
+	base := ranked[0]
 	for _, late := range ranked[1:] {
 		if !isBypassed(c, late) {
 			continue
 		}
-		parted, next := parting(c, late.Stamp.Lineage)
-		isInTime, hasNewEditions := epoch < next, len(late.Controls.Editions) > len(choice.Controls.Editions)
-		c.Taken = withTaken(c.Taken, late.Stamp, late.Controls.Version)
-		if isInTime && choice.Base == newest {
-			choice.Base = late
+		if epoch < nextLineage(c, late.Stamp.Lineage) && base == ranked[0] {
+			base = late
 		}
-		switch {
-		case late.Controls.Version <= parted:
-		case choice.Controls.Version == parted && (isInTime || !hasNewEditions):
-			choice.Controls = late.Controls
-		default:
-			kept := proto.CloneOf(choice.Controls)
-			if kept.Version = max(kept.Version, late.Controls.Version) + 1; isInTime && hasNewEditions { // its steps need them
-				kept.Editions, kept.Edition, kept.Coming, kept.Boundaries = late.Controls.Editions, late.Controls.Edition, late.Controls.Coming, late.Controls.Boundaries
-			}
-			choice.Controls, choice.Overtaken = kept, true
+		c.Taken = withTaken(c.Taken, late.Stamp)
+	}
+	choice := Choice{Base: base, Controls: base.Controls}
+	for _, other := range ranked {
+		if other.Credence.PardonedBelow == c.PardonedBelow {
+			choice.Controls = withLater(choice.Controls, other.Controls)
 		}
+	}
+	if newest := ranked[0].Controls; base != ranked[0] && choice.Controls.Version <= newest.Version { // plans and peers go by the version
+		choice.Controls = proto.CloneOf(choice.Controls)
+		choice.Controls.Version = newest.Version + 1
 	}
 	return choice
 }
@@ -94,28 +88,27 @@ func isBypassed(c *pb.Credence, s *Source) bool {
 	return s.Stamp.Lineage < c.Doubt.Stamp.Lineage && s.Credence.PardonedBelow == c.PardonedBelow && len(c.Taken) > 0 && !slices.ContainsFunc(c.Taken, covers)
 }
 
-// parting says with which version of the controls, and from which epoch, the run has gone on without the rest of a lineage.
-func parting(c *pb.Credence, lineage uint64) (controlsVersion, epoch uint64) {
+// nextLineage is the epoch from which the run has gone on without the rest of a lineage.
+func nextLineage(c *pb.Credence, lineage uint64) uint64 {
 	for _, had := range c.Taken {
 		if had.Stamp.Lineage > lineage {
-			return controlsVersion, had.Stamp.Lineage
+			return had.Stamp.Lineage
 		}
-		controlsVersion = had.ControlsVersion
 	}
-	return controlsVersion, c.Doubt.Stamp.Lineage
+	return c.Doubt.Stamp.Lineage
 }
 
 // withTaken replaces that of its lineage, and keeps them in order.
-func withTaken(taken []*pb.Testimony, stamp *pb.Stamp, controlsVersion uint64) []*pb.Testimony {
+func withTaken(taken []*pb.Testimony, stamp *pb.Stamp) []*pb.Testimony {
 	taken = slices.DeleteFunc(slices.Clone(taken), func(t *pb.Testimony) bool { return t.Stamp.Lineage == stamp.Lineage })
-	taken = append(taken, &pb.Testimony{Stamp: stamp, ControlsVersion: controlsVersion})
+	taken = append(taken, &pb.Testimony{Stamp: stamp})
 	slices.SortFunc(taken, func(a, b *pb.Testimony) int { return a.Stamp.Compare(b.Stamp) })
 	return taken
 }
 
 // HasHad reports whether a ledger in doubt has had a copy with some stamp, or a newer one.
 func HasHad(c *pb.Credence, stamp *pb.Stamp) bool {
-	for _, had := range withTaken(c.Taken, c.Doubt.Stamp, 0) {
+	for _, had := range withTaken(c.Taken, c.Doubt.Stamp) {
 		if had.Stamp.Lineage == stamp.Lineage {
 			return had.Stamp.Revision >= stamp.Revision
 		}
@@ -124,9 +117,9 @@ func HasHad(c *pb.Credence, stamp *pb.Stamp) bool {
 }
 
 // Recovered is the credence once witnesses have made the ledger whole. It proves nothing of the disks.
-func Recovered(c *pb.Credence, epoch, controlsVersion uint64) *pb.Credence {
+func Recovered(c *pb.Credence, epoch uint64) *pb.Credence {
 	c = proto.CloneOf(c)
-	c.Taken, c.RecoveredAt = withTaken(c.Taken, c.Doubt.Stamp, controlsVersion), epoch
+	c.Taken, c.RecoveredAt = withTaken(c.Taken, c.Doubt.Stamp), epoch
 	c.Doubt, c.Lacks, c.RecoveringFrom, c.Era, c.BorneOutBy = nil, nil, nil, 0, nil
 	return c
 }
@@ -153,7 +146,7 @@ func Furthest(c *pb.Credence, all []*pb.Testimony) (kept []*pb.Testimony) {
 		}
 		sum := kept[places[of]]
 		sum.Plan, sum.Revoked, sum.Dealt = max(sum.Plan, t.Plan), max(sum.Revoked, t.Revoked), max(sum.Dealt, t.Dealt)
-		sum.ControlsVersion = max(sum.ControlsVersion, t.ControlsVersion)
+		sum.ControlsVersion, sum.Dates = max(sum.ControlsVersion, t.ControlsVersion), Latest(sum.Dates, t.Dates)
 		if t.Mark.GetStep() > sum.Mark.GetStep() {
 			sum.Mark = t.Mark
 		}
