@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -156,7 +157,7 @@ func (m *memo) take(t *pb.Testimony) bool {
 	rank := func(t *pb.Testimony) []uint64 {
 		return []uint64{t.GetEpoch(), t.GetMark().GetStep(), t.GetDealt(), t.GetPlan(), t.GetRevoked(), t.GetStamp().GetLineage(), uint64(t.GetStamp().GetRevision())}
 	}
-	isNewer := *place == nil || slices.Compare(rank(t), rank(*place)) > 0
+	isNewer := *place == nil || slices.Compare(rank(t), rank(*place)) > 0 || wayback.HasLater(t.Dates, (*place).Dates)
 	if isNewer {
 		*place = t
 	}

@@ -82,14 +82,14 @@ func testimonyGets(options ...clientv3.OpOption) []clientv3.Op {
 	for _, key := range []string{credenceKey, stampKey, controlsKey, codeKeysKey} {
 		gets = append(gets, clientv3.OpGet(key, options...))
 	}
-	return gets
+	return append(gets, clientv3.OpGet(withdrawnPrefix, append(options, clientv3.WithPrefix(), clientv3.WithKeysOnly())...))
 }
 
-// datesOf are those of the controls. The count of handovers passes for the date of setting 0, the key for code.
-func datesOf(controls, codeKeys []byte) ([]*pb.Date, error) {
+// datesOf are those of the controls. The counts of handovers and withdrawals pass for those of 0 and 1, which are no settings.
+func datesOf(controls, codeKeys []byte, withdrawals int) ([]*pb.Date, error) {
 	latest, err := decode[pb.Controls](controls)
 	keys, undecoded := decode[pb.CodeKeys](codeKeys)
-	return append([]*pb.Date{{At: uint64(len(keys.GetHandovers()))}}, latest.GetDates()...), errors.Join(err, undecoded)
+	return append([]*pb.Date{{At: uint64(len(keys.GetHandovers()))}, {Setting: 1, At: uint64(withdrawals)}}, latest.GetDates()...), errors.Join(err, undecoded)
 }
 
 // testimonyIn goes by the stamp's own key alone, as an earlier release's deletion may take any other away.
@@ -98,7 +98,7 @@ func testimonyIn(found Outcome) (*pb.Testimony, *pb.Credence, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	dates, err := datesOf(found.Value(2), found.Value(3))
+	dates, err := datesOf(found.Value(2), found.Value(3), len(found.pairs(4)))
 	t := &pb.Testimony{Epoch: credence.PardonedBelow + 1, Stamp: &pb.Stamp{Lineage: lineageOf(credence)}, Dates: dates}
 	for _, pair := range found.pairs(1) {
 		t.Stamp.Revision = pair.ModRevision

@@ -394,7 +394,7 @@ func (r *Recovery) review(ctx context.Context, sealed []*pb.Testimony, latest *p
 
 // lacking is the part of a testimony that the ledger does not have, or nil.
 func (r *Recovery) lacking(ctx context.Context, t *pb.Testimony, latest *pb.Controls) (*pb.Testimony, error) {
-	dates, err := datesOf(r.shelf[controlsKey], r.shelf[codeKeysKey])
+	dates, err := datesOf(r.shelf[controlsKey], r.shelf[codeKeysKey], len(r.shelf.keys(withdrawnPrefix)))
 	switch {
 	case err != nil:
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -294,7 +295,9 @@ func (w *world) rekey() {
 func (w *world) revoke() {
 	w.tell("revoke")
 	check(w.book.Revoke(ctx, w.random.Uint64()))
+	before := must(w.book.Stamp(ctx))
 	check(w.book.Withdraw(ctx, w.random.Uint64()))
+	require(wayback.HasLater(must(w.book.Stamp(ctx)).Dates, before.Dates), "no witness could show that a disk lacks a withdrawal")
 }
 
 func (w *world) deal() {
