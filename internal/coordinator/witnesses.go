@@ -3,12 +3,19 @@ package coordinator
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // Volunteers come and go, so no set of them is sure to have seen what an old ledger lacks. An archive stays. So the ledger
 // lists the archives, each is sent every stage's last step as soon as that is stored, and a roll call waits for them.
+
+// A pipeline's step can be recovered only with every stage's receipt, and the leader may die when it has told just one stage.
+// So its volunteers are sent the last steps too, ahead of their own, if those take no more than this.
+const mostSharedBytes = 16 << 10
 
 // witnesses are a term's archives, and what they are to testify to.
 type witnesses struct {
@@ -49,5 +56,16 @@ func (w *witnesses) tell(routes map[uint64]route) {
 			line.send(&pb.Order{LastSteps: w.fresh})
 		}
 	}
+	if isShared(w.fresh) {
+		for id, r := range routes {
+			if _, isArchive := w.told[id]; !isArchive && r.session.level >= wire.Level11 {
+				r.session.send(&pb.Order{LastSteps: w.fresh})
+			}
+		}
+	}
 	w.fresh = nil
+}
+
+func isShared(receipts []*pb.Receipt) bool {
+	return len(receipts) > 1 && receipts[0].Microbatches > 0 && proto.Size(&pb.Order{LastSteps: receipts}) <= mostSharedBytes
 }

@@ -2429,7 +2429,9 @@ type Dossier struct {
 	Deal  *Testimony       `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
 	Named []*Dossier_Input `protobuf:"bytes,580,rep,name=named,proto3" json:"named,omitempty"`
 	// Only a coordinator's memo has it. A peer keeps it with its inventory.
-	Stamp         *Testimony `protobuf:"bytes,1000,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp *Testimony `protobuf:"bytes,1000,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// In a small pipeline: every stage's last receipt, with its proof.
+	LastSteps     []*Receipt `protobuf:"bytes,1001,rep,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2504,13 @@ func (x *Dossier) GetNamed() []*Dossier_Input {
 func (x *Dossier) GetStamp() *Testimony {
 	if x != nil {
 		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Dossier) GetLastSteps() []*Receipt {
+	if x != nil {
+		return x.LastSteps
 	}
 	return nil
 }
@@ -3860,14 +3869,16 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05dealt\x18\b \x01(\x04R\x05dealt\x12+\n" +
 	"\x05stamp\x18\xe8\a \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x12*\n" +
 	"\x05dates\x18\xea\a \x03(\v2\x13.swarmweave.v1.DateR\x05dates\x12*\n" +
-	"\x10controls_version\x18\xe9\a \x01(\x04R\x0fcontrolsVersion\"\x81\x03\n" +
+	"\x10controls_version\x18\xe9\a \x01(\x04R\x0fcontrolsVersion\"\xb9\x03\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
 	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12,\n" +
 	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\x123\n" +
 	"\x05named\x18\xc4\x04 \x03(\v2\x1c.swarmweave.v1.Dossier.InputR\x05named\x12/\n" +
-	"\x05stamp\x18\xe8\a \x01(\v2\x18.swarmweave.v1.TestimonyR\x05stamp\x1aJ\n" +
+	"\x05stamp\x18\xe8\a \x01(\v2\x18.swarmweave.v1.TestimonyR\x05stamp\x126\n" +
+	"\n" +
+	"last_steps\x18\xe9\a \x03(\v2\x16.swarmweave.v1.ReceiptR\tlastSteps\x1aJ\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\ahand_in\x18\x02 \x01(\x06R\x06handIn\x12\x14\n" +
@@ -4049,25 +4060,26 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	22, // 53: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
 	36, // 54: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
 	22, // 55: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
-	21, // 56: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	22, // 57: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	26, // 58: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	28, // 59: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
-	29, // 60: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	22, // 61: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
-	26, // 62: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
-	37, // 63: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
-	22, // 64: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
-	22, // 65: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
-	30, // 66: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 67: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	53, // 68: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	21, // 69: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	16, // 56: swarmweave.v1.Dossier.last_steps:type_name -> swarmweave.v1.Receipt
+	21, // 57: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	22, // 58: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	26, // 59: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	28, // 60: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	29, // 61: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	22, // 62: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
+	26, // 63: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	37, // 64: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	22, // 65: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	22, // 66: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	30, // 67: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 68: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	53, // 69: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	21, // 70: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

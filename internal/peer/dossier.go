@@ -40,6 +40,7 @@ type dossier struct {
 	stamp            *pb.Testimony   // that of the inventory on its disk
 	steps            []*pb.Testimony // one for each stage
 	lost             []*pb.Testimony // steps that the organiser has given up
+	lastSteps        []*pb.Receipt   // those of an earlier life
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
 	retraced chan struct{}
 	named    []*pb.Dossier_Input // the newest hand-ins whose inputs have names
@@ -146,6 +147,7 @@ func (d *dossier) read(dir string) error {
 		return cmp.Or(err, errors.New("it is damaged"))
 	}
 	d.plan, d.steps, d.lost, d.named, d.deal = kept.Plan, kept.Steps, kept.Lost, kept.Named, kept.Deal
+	d.lastSteps = kept.LastSteps
 	d.term = kept.Plan // a conductor does not repeat what it is shown
 	return nil
 }
@@ -164,9 +166,10 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		case <-d.bell:
 		case <-again:
 		}
+		lastSteps := p.lastSteps()
 		p.mu.Lock()
 		filed, receipts, step := d.filed, d.unfiled, d.lastStep()
-		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Named: d.named, Deal: d.deal})
+		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Named: d.named, Deal: d.deal, LastSteps: lastSteps})
 		d.filed, d.filing, d.filingAt, d.unfiled = nil, filed, d.changedAt, nil
 		p.mu.Unlock()
 		unkept := d.store.Append(receipts, step) // first, so that the peer shows no step that it cannot give back

@@ -62,7 +62,9 @@ func (p *Peer) heedNews(ctx context.Context) {
 		case <-p.lines.Told:
 		}
 		news := p.lines.News()
-		p.keepLastSteps(news.LastSteps)
+		if p.config.isArchive() { // a volunteer files them with its dossier
+			p.keepLastSteps(news.LastSteps)
+		}
 		ring(p.dossier.copyBell)
 		for _, id := range news.Revoked {
 			p.mesh.Bar(id)

@@ -62,6 +62,14 @@ func (p *Peer) witness(receipt *pb.Receipt) {
 	ring(d.copyBell)
 }
 
+// lastSteps are those of every stage that a volunteer has been told of, in this life or an earlier one.
+func (p *Peer) lastSteps() []*pb.Receipt {
+	if p.config.isArchive() || p.lines == nil {
+		return nil
+	}
+	return control.WithLastSteps(p.dossier.lastSteps, p.lines.News().LastSteps)
+}
+
 // recallOwed has a restarted keeper go on keeping the results that members who are away may lack.
 func (p *Peer) recallOwed() {
 	for _, encoded := range p.dossier.store.Receipts() {
@@ -164,6 +172,10 @@ func (p *Peer) giveBack(ctx context.Context, client pb.CoordinatorClient, invent
 	p.mu.Lock()
 	first, unfiled := &pb.Offer{Testimonies: p.dossier.show(), Inventory: inventory}, slices.Clone(p.dossier.unfiled)
 	p.mu.Unlock()
+	for _, receipt := range p.lastSteps() {
+		encoded, _ := proto.Marshal(receipt) // it came encoded
+		unfiled = append(unfiled, encoded)
+	}
 	wanted, err := offer(first)
 	if err != nil || wanted.IsDone {
 		return err

@@ -3,6 +3,7 @@ package endtoend_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,5 +82,27 @@ func TestAConfirmedChangeOutlivesTheDisk(t *testing.T) {
 	s.wantRecovered(old, coordinator.RecoverRequest{}, 1, "")
 	if named := testkit.Must(peer.Bundles{Config: all[0].config}.Which(s.ctx)); len(named.Handovers) != 1 || named.IsInDoubt {
 		t.Errorf("the replaced key for code is back: %v", named)
+	}
+}
+
+func TestOneVolunteerOfAPipelineGivesEveryStagesLastStepBack(t *testing.T) {
+	s := newRun(t, oneGroup, twoStages)
+	backup := filepath.Join(s.dir, "backup.zip")
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	stop := s.coordinate(s.founder)
+	s.addStages()
+	s.trainAll()()
+	stop()
+	s.stopAll(s.volunteers)
+
+	restored := s.founder
+	restored.Dir += "-restored"
+	testkit.Check(t, ledger.Restoration{Recover: true}.Restore(backup, restored.Dir, restored.Address, 0))
+	s.coordinate(restored)
+	s.volunteers = s.volunteers[:1]
+	s.startAll(s.volunteers)
+	s.wantStandstill(s.volunteers[0])
+	if back, err := s.recover(restored, coordinator.RecoverRequest{WithoutAbsent: true}); err != nil || !slices.Equal(back.LastSteps, []uint64{1, 1}) {
+		t.Errorf("recovered %+v, %v", back, err)
 	}
 }

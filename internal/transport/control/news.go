@@ -18,7 +18,7 @@ type News struct {
 	Revoked      []identity.ID
 	// Controls are as in an order, and nil until one has had them.
 	Controls *pb.Controls
-	// LastSteps has each stage's last receipt. Only an archive is told them.
+	// LastSteps has each stage's last receipt. Only an archive is told them, and a small pipeline's volunteers.
 	LastSteps []*pb.Receipt
 	// Greetings counts the times that a line has been opened.
 	Greetings int
