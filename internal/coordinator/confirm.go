@@ -11,6 +11,8 @@ import (
 
 const (
 	witnessPatience = 20 * time.Second
+	// A peer that has been asked for so long and has not called is frozen or cut off, though its line may look open.
+	longestSilence = 8 * time.Second
 	// So many peers are asked at a time, and others after so long.
 	mostAsked, askAgainAfter = 8, 500 * time.Millisecond
 )
@@ -31,6 +33,9 @@ func (c *Coordinator) awaitWitness(ctx context.Context) error {
 		}
 		if why := c.outOfDate(); why != "" {
 			return errors.New("the change may not last. " + why)
+		}
+		if time.Since(began) > longestSilence && !c.inventory.isCalledSince(began) {
+			break
 		}
 		if time.Since(askedAt) > askAgainAfter {
 			if askedAt = time.Now(); !c.askForCopies() {

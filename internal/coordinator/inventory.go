@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,10 +27,14 @@ type inventory struct {
 	sealed *pb.SealedInventory
 	// witnessedAt is the readAt of the last that a witness is known to have stored.
 	witnessedAt time.Time
+	calledAt    atomic.Pointer[time.Time] // by any witness
 }
 
 // Copy gives a witness the newest inventory, and the pieces that it lacks.
 func (c *Coordinator) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyReply, error) {
+	if _, err := c.caller(ctx, identity.Peer); err == nil {
+		c.inventory.calledAt.Store(new(time.Now()))
+	}
 	if _, err := c.client(ctx, identity.Peer); err != nil {
 		return nil, err
 	}
@@ -63,6 +68,11 @@ func (v *inventory) noteWitnessed(sealed *pb.SealedInventory) {
 	if bytes.Equal(v.sealed.Seal, sealed.Seal) {
 		v.witnessedAt = v.readAt
 	}
+}
+
+func (v *inventory) isCalledSince(then time.Time) bool {
+	at := v.calledAt.Load()
+	return at != nil && at.After(then)
 }
 
 func (v *inventory) isWitnessedSince(then time.Time) bool {

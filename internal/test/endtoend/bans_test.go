@@ -65,6 +65,7 @@ func TestAPeerThatEnrolledAfterTheBackupIsRevokedByName(t *testing.T) {
 	s.founder.Dir += "-restored"
 	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
 	s.coordinate(s.founder)
+	late.isToBeRevoked.Store(true)
 	testkit.Eventually(t, "it revoked", func() bool {
 		_, err := coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: late.config.Name})
 		return err == nil
@@ -99,6 +100,7 @@ func TestAKeyThatReturnsAfterARestoreSpendsItsInviteAgain(t *testing.T) {
 			t.Errorf("the %s key gets %v", name, err)
 		}
 	}
+	late.isToBeRevoked.Store(true)
 	if known := testkit.Must(coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: late.config.Name})); known.Person != "Zoë" {
 		t.Errorf("the machine is now that of %q", known.Person)
 	}

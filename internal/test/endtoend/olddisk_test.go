@@ -64,6 +64,12 @@ func (s *swarm) wantStandstill(v *volunteer) {
 	s.wantAdvice(err, "waits", "keep this peer's folder")
 }
 
+// loseTestimonies takes away all with which a peer could show a ledger to be old.
+func (v *volunteer) loseTestimonies(t *testing.T) {
+	testkit.Check(t, os.Remove(filepath.Join(v.config.Dir, "seen.bin")))
+	testkit.Check(t, os.RemoveAll(filepath.Join(v.config.Dir, "swarmweave-witness", "inventory")))
+}
+
 // filed returns what a peer has on disk of its testimonies.
 func (v *volunteer) filed() *pb.Dossier {
 	var kept pb.Dossier
@@ -314,7 +320,7 @@ func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.
 	stop()
 
 	unaware, witness := all[0], all[1]
-	testkit.Check(t, os.Remove(filepath.Join(unaware.config.Dir, "seen.bin")))
+	unaware.loseTestimonies(t)
 	old.UpToDate = true // the organiser is mistaken
 	stop = s.coordinate(old)
 	s.restart(unaware)
@@ -591,7 +597,7 @@ func TestAFolderThatAMoveHasLeftBehindWaitsForAWitness(t *testing.T) {
 			s.start(unaware)
 			s.wantNoSeat(unaware, why, 1)
 			stop() // It does not forget.
-			testkit.Check(t, os.Remove(filepath.Join(unaware.config.Dir, "seen.bin")))
+			unaware.loseTestimonies(t)
 			unaware.stop()
 			s.coordinate(s.founder)
 			s.start(unaware)

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +47,8 @@ type volunteer struct {
 	config peer.Config
 	id     string
 	stop   func()
+	// isToBeRevoked lets it end with that error.
+	isToBeRevoked atomic.Bool
 }
 
 func newSwarm(t *testing.T, groupMax uint32, changes ...func(*pb.Settings)) *swarm {
@@ -123,7 +127,12 @@ func (s *swarm) add(count int, changes ...func(*peer.Config)) []*volunteer {
 }
 
 func (s *swarm) start(v *volunteer) {
-	v.stop = s.background(func(ctx context.Context) error { return peer.Run(ctx, v.config) })
+	v.stop = s.background(func(ctx context.Context) error {
+		if err := peer.Run(ctx, v.config); !v.isToBeRevoked.Load() || !strings.Contains(fmt.Sprint(err), "it was revoked") {
+			return err
+		}
+		return nil
+	})
 }
 
 // settle waits until one plan has placed all peers, and they know that they can be dialled.

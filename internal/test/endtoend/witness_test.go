@@ -3,7 +3,6 @@ package endtoend_test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -48,7 +47,7 @@ func rebootedWithoutTheArchive(t *testing.T, coordinators int) (s *swarm, archiv
 	archive.stop()
 	s.stopAll(all)
 	for _, v := range all {
-		testkit.Check(t, os.Remove(filepath.Join(v.config.Dir, "seen.bin")))
+		v.loseTestimonies(t)
 	}
 	return s, archive, right, images
 }
