@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A pipeline's step that only some stages had heard of could not be recovered](a-pipelines-half-heard-step-needs-force.md)
 - [Until a stored run speaks protocol 11, its extra values are still coded](extra-values-are-coded-at-level-10.md)
 - [Latecomers check a pipeline's last step only together](latecomers-check-several-stages-only-together.md)
 - [The probe cannot judge some models](the-probe-cannot-judge-some-models.md)
@@ -59,6 +60,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [A late witness's commands were lost, or needed `--force`](a-late-witnesss-commands-are-lost.md)
 - [`shard` dropped the later streams of an xz or bzip2 file](later-streams-are-dropped.md)
 - [A restored ledger passed for proved](a-restored-ledger-passes-for-proved.md)
 - [Newcomers began a restored run anew](an-early-backup-recovers-nothing-beside-newcomers.md)
@@ -555,6 +557,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: security
 
+- [An old disk revived a withdrawn invite](an-old-disk-revives-a-withdrawn-invite.md)
 - [The public page showed addresses within names](the-public-page-shows-addresses-within-names.md)
 - [`recover` and `--force` revived a spent invite](recover-revives-a-spent-invite.md)
 - [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
@@ -686,6 +689,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A backup's last pin made `recover` demand `--force`](a-backups-last-pin-makes-recover-demand-force.md)
 - [A run stands beside peers that could help](a-stage-without-trainers-stops-the-run.md)
 - [A peer without a trainer holds up checkpoints and halts](a-peer-without-a-trainer-holds-up-checkpoints.md)
 - [One newcomer leaves the last step unchecked](a-newcomer-leaves-the-last-step-unchecked.md)
