@@ -167,7 +167,11 @@ func TestAPeerThatLeavesInMidStepContributesWhatItHas(t *testing.T) {
 		receipts <- receipt
 	}()
 	wait := s.trainAll(leaver)
-	<-stopped
+	select {
+	case <-stopped:
+	case <-s.ctx.Done():
+		t.Fatal("the leaver was never given the pass in which it is held back")
+	}
 	left := make(chan struct{})
 	go func() {
 		leaver.stop()
