@@ -9,17 +9,17 @@ from pathlib import Path
 
 import torch
 
-from .draws import draw
+from .draws import Draw, draw
 from .swarm import play
 
 
-def attempt(seed: int, keep: Path | None) -> str:
+def attempt(drawn: Draw, keep: Path | None) -> str:
     began, why = time.monotonic(), ""
     try:
-        outcome = play(draw(seed), keep and keep / str(seed))
+        outcome = play(drawn, keep and keep / str(drawn.seed))
     except Exception as error:
         outcome, why = "FAILED", f"\n    {type(error).__name__}: {error}"
-    print(f"{outcome} in {time.monotonic() - began:.0f} s: {draw(seed)}{why}\n", end="", flush=True)
+    print(f"{outcome} in {time.monotonic() - began:.0f} s: {drawn}{why}\n", end="", flush=True)
     return outcome
 
 
@@ -29,11 +29,12 @@ def main() -> None:
     parser.add_argument("--draws", type=int, default=100, help="how many fresh ones")
     parser.add_argument("--jobs", type=int, default=4, help="swarms at a time")
     parser.add_argument("--keep", type=Path, help="a folder for the logs and records of those that fail")
+    parser.add_argument("--coded", action="store_true", help="with --noise or --target, and with batch norms")
     flags, first = parser.parse_args(), secrets.randbelow(10**9)
     torch.set_num_threads(1)
     with ThreadPoolExecutor(flags.jobs) as pool:
         seeds = flags.seeds or range(first, first + flags.draws)
-        outcomes = collections.Counter(pool.map(lambda seed: attempt(seed, flags.keep), seeds))
+        outcomes = collections.Counter(pool.map(lambda seed: attempt(draw(seed, coded=flags.coded), flags.keep), seeds))
     print(", ".join(f"{count} {outcome}" for outcome, count in outcomes.items()))
     raise SystemExit("FAILED" in outcomes)
 

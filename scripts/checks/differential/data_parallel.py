@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 
 from torch import Tensor, nn
 
-from . import reference, task
+from . import coded, reference, task
 from .draws import Draw
 from .reference import Gradient, Json, Life, State, mean, rate, require, require_weights
 
@@ -146,7 +146,8 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
     for receipt in receipts:
         counted, state = _counted(draw, receipt, workers), states[-1]
         if counted:
-            gradient = mean(state.model, [(hand_in.gradient, hand_in.weight) for hand_in in counted])
+            gradient = mean(state.model, shares := [(hand_in.gradient, hand_in.weight) for hand_in in counted])
+            gradient = coded.as_delivered(receipt, lives, gradient, shares) if draw.coding else gradient
             settings = (task.OUTER_RATE, None) if draw.local_steps else (rate(draw, state.updates), draw.clip)
             factor = 1 if draw.local_steps else receipt["learning_rate_factor"]
             state = replace(state, factor=factor).stepped(gradient, *settings)

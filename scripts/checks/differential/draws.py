@@ -8,6 +8,8 @@ WAYS = ("Optimizer", "DiLoCo", "Stage", "Trainer", "Lightning")
 FAULTS = ["restart", "reboot", "death", "freeze", "join"]
 # Of the run: its coordinator is killed and started again, or the organiser halves the rate or rewinds.
 FAULTS += ["outage", "factor", "rewind"]
+# Between them, members send at every rate from under one bit a value to about six.
+CODINGS = ("target=1ms", *(f"noise={noise}" for noise in (1, 0.5, 0.2, 0.05, 0.01, 0.003, 0.001)))
 ODDITIES = ("nan", "unlabelled", "rare", "single")
 
 
@@ -36,6 +38,8 @@ class Draw:
     odd: tuple[str, ...] = ()
     fault: str | None = None
     fault_step: int = 3
+    coding: str | None = None  # a flag of `init`
+    norms: bool = False  # each layer has a batch norm that is frozen, and one that is not
 
     def declined(self) -> str | None:
         """The option by whose name the guides say that this is declined."""
@@ -48,7 +52,18 @@ class Draw:
         return f"Draw({', '.join(f'{name}={getattr(self, name)!r}' for name in chosen)})"
 
 
-def draw(seed: int) -> Draw:
+def draw(seed: int, *, coded: bool = False) -> Draw:
+    """One that is `coded` is the seed's own, but with a coding, batch norms and a weight that is often unused."""
+    plain = _draw(seed)
+    if not coded:
+        return plain
+    # Outside a pipeline a NaN in a running statistic has the state loaded again, which the reference does not follow.
+    kept = {*plain.odd, "rare"} - (set() if plain.way == "Stage" else {"nan"})
+    odd = tuple(oddity for oddity in ODDITIES if oddity in kept)
+    return replace(plain, coding=CODINGS[seed % len(CODINGS)], norms=True, odd=odd, peers=max(2, plain.peers))
+
+
+def _draw(seed: int) -> Draw:
     chance = random.Random(seed)
     way, autocast = chance.choice(WAYS), chance.choice([None, None, "bfloat16", "float16"])
     common = Draw(

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 import torch
 from torch import Tensor
 
-from . import reference, short, task
+from . import coded, reference, short, task
 from .draws import Draw
 from .reference import Gradient, Json, Life, State, mean, rate, require, require_weights
 
@@ -74,7 +74,11 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
         }
         states = [replace(state, factor=own[0]["learning_rate_factor"]) for state in states]
         means = functools.partial(_short_mean, trainers) if draw.short else _mean
-        states = _stepped(draw, states, [*map(means, states, counted)])
+        gradients = [*map(means, states, counted)]
+        for stage, receipt in enumerate(own if draw.coding else ()):
+            shares = [(one.gradient, float(one.tokens)) for one in counted[stage]]
+            gradients[stage] = coded.as_delivered(receipt, lives, gradients[stage], shares)
+        states = _stepped(draw, states, gradients)
     reference.check_ends(draw, lives, states)
 
 

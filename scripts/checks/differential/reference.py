@@ -38,7 +38,7 @@ class Life:
     name: str
     notes: list[Json]
 
-    def find(self, kind: str, **wanted: int) -> list[Json]:
+    def find(self, kind: str, **wanted: float) -> list[Json]:
         return [note for note in self.notes if note["kind"] == kind and all(note[k] == wanted[k] for k in wanted)]
 
 

@@ -23,6 +23,7 @@ from torch.utils import data
 import swarmweave.lightning
 import swarmweave.torch
 import swarmweave.transformers
+from swarmweave.torch import usage
 from swarmweave.torch.passes import Passes
 from swarmweave.torch.wrapper import Wrapper
 
@@ -66,6 +67,29 @@ class Script:
         self._batches: list[list[int]] = []
         if draw.fault == "factor":
             vars(peer)["status"] = self._noted_status
+        if draw.coding:
+            self._note_vectors()
+
+    def _note_vectors(self) -> None:
+        """No script is shown the extra values, or a gradient before it is clipped."""
+
+        def packed(named: Json, weight: float, loss: float | None, plainly: Any = self.peer.packed) -> Any:
+            self.note("offer", weight=weight, extra=named[""].tolist())
+            return plainly(named, weight, loss)
+
+        @contextlib.contextmanager
+        def reading_average(peer: Any, reply: Json, part: Any, plainly: Any = usage.reading_average) -> Iterator[None]:
+            with plainly(peer, reply, part):
+                yield
+            receipt = reply["receipt"]
+            extra = np.fromfile(reply["result"], "<f4")[receipt["exact"]["from"] : receipt["exact"]["to"]].tolist()
+            gradient = [None if weight.grad is None else weight.grad.tolist() for weight in part.module.parameters()]
+            self.note("result", stage=receipt["stage"], step=receipt["step"], gradient=gradient, extra=extra)
+            moved = [estimate.to_save() for estimate in part.estimates[::2]]
+            assert not any(moved), f"a state would have other statistics for a frozen norm: {moved}"
+
+        vars(self.peer)["packed"] = packed
+        setattr(usage, "reading_average", reading_average)  # noqa: B010
 
     def _noted_status(self) -> swarmweave.Status:
         """A local step takes the organiser's factor as its peer knows it then. To ask beforehand would be a race."""

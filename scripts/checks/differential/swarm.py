@@ -140,6 +140,8 @@ def play(draw: Draw, keep: Path | None = None, prepare: Callable[[], None] | Non
     settings: Json = {"deadline": f"{DEADLINE_S if draw.fault else PATIENCE_S // 2}s"}
     if draw.stages > 1:
         settings |= {"stages": draw.stages, "microbatches": task.MICROBATCHES, "activation_bytes": 4096}
+    if draw.coding:
+        settings |= dict([draw.coding.split("=")])
     with swarmweave.LocalSwarm(**settings) as swarm:
         volunteers = Volunteers(draw, swarm, prepare)
         try:

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, Self
 
 import torch
 from torch import Tensor, nn
@@ -16,6 +16,17 @@ OUTER_RATE = 0.7
 SHORTER, RANK = 4, 2  # of short vectors
 
 
+class FrozenNorm(nn.BatchNorm1d):
+    """Stays so when a framework has the model train."""
+
+    def __init__(self) -> None:
+        super().__init__(WIDTH, affine=False)
+        self.eval()
+
+    def train(self, mode: bool = True) -> Self:
+        return super().train(False)
+
+
 class Layer(nn.Module):
     """Only a batch with a rare sample gives `rare` a gradient, as with an expert."""
 
@@ -25,9 +36,11 @@ class Layer(nn.Module):
         self.weight = nn.Parameter(torch.randn(WIDTH, WIDTH, generator=generator) / 4)
         self.bias = nn.Parameter(torch.randn(WIDTH, generator=generator) / 4)
         self.rare = nn.Parameter(torch.randn(WIDTH, generator=generator) / 4)
+        self.norms = nn.Sequential(*([FrozenNorm(), nn.BatchNorm1d(WIDTH, affine=False)] if draw.norms else []))
 
     def forward(self, given: dict[str, Tensor]) -> dict[str, Tensor]:
-        hidden = nn.functional.linear(given["hidden"].tanh(), self.weight, self.bias)
+        normed = self.norms(given["hidden"].flatten(0, 1)).view_as(given["hidden"])
+        hidden = nn.functional.linear(normed.tanh(), self.weight, self.bias)
         if "rare" not in self.draw.odd or (given["index"] % 23 == 0).any():
             hidden = hidden + self.rare.to(hidden.dtype)
         return {"hidden": hidden, "index": given["index"]}
