@@ -39,7 +39,7 @@ func TestAnArchiveThatCannotReplayItsMishapPausesNoRun(t *testing.T) {
 func TestAnArchiveThatCannotReplayItsMishapLeavesTheLastStep(t *testing.T) {
 	t.Parallel()
 	testkit.KnownBug(t, "seeds-with-states-fail", string(lastStepKept))
-	for retake := uint64(6); retake < 206; retake++ {
+	for retake := uint64(70); retake < 270; retake++ {
 		v := Run(706004606, nil, States.Retake(retake)).Violation
 		if v != nil && v.Promise == lastStepKept {
 			t.Fatalf("retake %d fails %v", retake, v)
