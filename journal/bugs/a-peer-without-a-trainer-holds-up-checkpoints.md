@@ -11,6 +11,6 @@ beside a stage of three (seed 2, with `--ahead --editions`), or took a minute (s
 
 **Fix.** It is no company once it is an interval behind, a halt draws others if there are two, and trainers are watched at a halt as in a step.
 
-**Test.** `TestScarcitySeeds`.
+**Tests.** `TestALoneSaverWaitsForNoPeerWhoseTrainerHasEnded` and `TestScarcitySeeds`.
 
 **Cost.** Such a halt lasts some 30 s, and the mover's fetch.

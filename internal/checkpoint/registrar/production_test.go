@@ -200,3 +200,18 @@ func TestLatecomersCheckAPipelinesStagesTogether(t *testing.T) {
 		t.Errorf("the newest is %v", s.newest())
 	}
 }
+
+// Such a peer stays a member, and goes on reporting its trainer's last state.
+func TestALoneSaverWaitsForNoPeerWhoseTrainerHasEnded(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(15)
+	ended := s.peers[1]
+	ended.lazy, ended.Unattended, ended.CannotReplay = true, true, true
+	for range 200 {
+		s.train(1)
+		ended.Trainer.Step = 15
+	}
+	if len(s.written) == 0 {
+		t.Error("200 steps have no checkpoint")
+	}
+}
