@@ -90,10 +90,16 @@ func (p *Peer) leavesInDoubt() bool { return p.isLeaving() && p.InDoubt && !p.Co
 
 func (s *stage) isTriedOut(p *Peer) bool { return s.faults[p.id()].news >= enoughToAgree-1 }
 
-// isPassedOver reports whether a key has failed to save. While the run rests no later step gives it a chance, so it is asked again in time.
+// isPassedOver reports whether a key has failed to save. While the run rests no later step gives it a chance, so it is asked again in time,
+// but at a halt only if its trainer is heard: two that have ended would take turns for ever.
 func (s *stage) isPassedOver(id uint64) bool {
 	f := s.faults[id]
-	return !f.unsavedAt.IsZero() && (s.viewedAt.Sub(f.unsavedAt) < s.patience()<<min(f.count, mostDoublings) || !s.rests(s.viewedAt))
+	if f.unsavedAt.IsZero() {
+		return false
+	}
+	p := find(s.peers, id)
+	isGone := p != nil && s.seemsGone(p, s.step)
+	return isGone || s.viewedAt.Sub(f.unsavedAt) < s.patience()<<min(f.count, mostDoublings) || !s.rests(s.viewedAt)
 }
 
 // sharedSketch is that which several members have shown of the state after a step, or nil. One member's own

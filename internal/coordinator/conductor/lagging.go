@@ -26,16 +26,16 @@ func (s *stage) skip(now time.Time) {
 		return
 	}
 	mayHurry := !controls.Halts(next) && !s.started()
-	if mayHurry && s.skipsTo <= s.step && s.isExposed(now) { // that disk's death would cost more than the steps do
+	isBoundForHalt := controls.IsChanging(s.controls) && !s.started() // which an edition waits for, unlike a pause
+	if mayHurry && s.skipsTo <= s.step && s.isExposed(now) {          // that disk's death would cost more than the steps do
 		s.skipsTo = first
 	}
 	switch {
 	case s.isAbandoned(now) && s.isAwaitedByHeirs(now):
 		s.abort(now, "the stage had no peers that could train")
-	case !mayHurry:
-	case s.step < s.skipsTo:
+	case mayHurry && s.step < s.skipsTo:
 		s.abort(now, fmt.Sprintf("the stage lags, and only one peer has its weights, so it skips to step %d, from which it has more", s.skipsTo))
-	case s.hasWaitedForHelp(now) && s.isHelpComing(now):
+	case (mayHurry || isBoundForHalt) && s.hasWaitedForHelp(now) && s.isHelpComing(now):
 		s.abort(now, fmt.Sprintf("the stage had too few machines, so it skips to step %d, from which it has more", first))
 	}
 }

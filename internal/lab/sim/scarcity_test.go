@@ -101,8 +101,10 @@ func TestScarcitySeeds(t *testing.T) {
 		t.Errorf("nobody had to move: %+v", s.TrainingTally)
 	}
 	runSeeds(t, Scarcity.LookingAhead().WithEditions().InProduction(), *seeds/40)
-	for seed, story := range map[uint64]Story{146: Scarcity, 23: Scarcity.LookingAhead().WithEditions()} { // a peer outlives its trainer
-		if v := Run(seed, nil, story.InProduction()).Violation; v != nil {
+	for seed, story := range map[uint64]Story{ // halts beside peers that have outlived their trainers
+		23: Scarcity.LookingAhead().WithEditions().InProduction(), 2010: Scarcity.WithEditions().InProduction(), 2011: Scarcity.WithEditions(),
+	} {
+		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Error(seed, v)
 		}
 	}
