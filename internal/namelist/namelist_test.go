@@ -87,6 +87,7 @@ func TestAListThatMayMeanSomethingElseIsRefused(t *testing.T) {
 		{"name\tnote\nAda\t\"On\nBo\nCy\t27\"\n", "name", "line 2"},
 		{"name\nwho;mail\nAda;a@b", "name", "more cells"},
 		{"a,name,b;name\n1,Ada,2;Bo", "name", "rename"},
+		{"name,town\nAda,Rome\ntown,name\nOslo,Bo", "name", "another order"},
 		{"Ada\nA\u200cda", "", "lines 1 and 2"},
 		{strings.Repeat("я", 65), "", "64 characters"},
 	} {

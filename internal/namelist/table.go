@@ -78,6 +78,9 @@ func (r reading) list(isColumn func(string) bool) (List, error) {
 		if !isBlank(cells[r.width():]) {
 			return list, fmt.Errorf("line %d has more cells than the header: put quotes round any that has a %q", one.line, r.separator)
 		}
+		if own := cells[:r.width()]; !slices.Equal(own, list.header) && slices.Equal(slices.Sorted(slices.Values(own)), slices.Sorted(slices.Values(list.header))) {
+			return list, fmt.Errorf("line %d has the header again in another order: give each table as a file of its own", one.line)
+		}
 		list.rows = append(list.rows, row{one.line, cells[:r.width()]})
 	}
 	return list, nil

@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A rewind across a mixture's row brings that row's given-up samples back](a-rewind-across-a-row-repeats-its-samples.md)
 - [A pipeline's step that only some stages had heard of could not be recovered](a-pipelines-half-heard-step-needs-force.md)
 - [Until a stored run speaks protocol 11, its extra values are still coded](extra-values-are-coded-at-level-10.md)
 - [Latecomers check a pipeline's last step only together](latecomers-check-several-stages-only-together.md)

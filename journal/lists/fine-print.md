@@ -165,7 +165,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
   Bad records are skipped and counted. A file is refused if half of its records, or of its first thousand, are bad.
 - Each comes with up to 416 bytes that prove it against `index.json`. One that stays damaged for 30 s ends the trainer, with its shard's name.
   A server's other errors are outlasted for 15 minutes, or 30 s if it has yet to give a sample, and its rate limit for ever. A SOCKS proxy works only under `swarmweave volunteer`.
-- A rewind across a mixture's row skips samples by the earlier row, so the later row's given-up ones come again. A run of one stage takes 128 sources.
+- A run of one stage takes 128 sources.
 - To change a mixture, add a row, and any new source at the end. Each source goes on where it was: a pipeline refuses a row that is in the past, and a data-parallel trainer skips only what it had been dealt, as at any restart. The held-out loss is over all sources' samples.
   Other data in place of one source begins with a whole pass. A pipeline then keeps one order for all that data's epochs.
 

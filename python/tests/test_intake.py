@@ -3,6 +3,7 @@
 import math
 import random
 
+import patience
 import pytest
 from test_pretraining import add_source, run  # noqa: F401
 from test_true_model import job_of, small
@@ -12,6 +13,7 @@ from swarmweave.torch import sample_at
 from swarmweave.train import loops
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
+from swarmweave.train.mixture import Mixture
 
 SAMPLE_TOKENS = 15
 
@@ -92,7 +94,8 @@ def test_a_pipeline_follows_its_tokens_through_drawn_faults(run, taken, monkeypa
     # With overlap, a glitch may also catch a microbatch of the next step, which is then left out.
     in_model = sum(receipt.weight for receipt in steps) / SAMPLE_TOKENS
     assert history["passed_over"][-1] == first[-1] + second[-1] + 2 - in_model > 0
-    assert f"passed over {history['passed_over'][-1]:.0f} microbatches" in run.swarm.control("status")
+    told = f"passed over {history['passed_over'][-1]:.0f} microbatches"
+    patience.until(lambda: told in run.swarm.control("status"))  # which reads the history only now and then
 
 
 def test_an_aborted_steps_samples_come_again(run, taken, monkeypatch):  # noqa: F811
@@ -107,6 +110,15 @@ def test_an_aborted_steps_samples_come_again(run, taken, monkeypatch):  # noqa: 
     steps = trained_steps(run.swarm)
     assert steps[-1].step >= 8 and steps[-1].microbatches_before == 2 * (steps[-1].step - 1)
     assert [{*taken[r.step, n].values()} for r in steps for n in (0, 1)] == [{each} for each in in_order(job.data)[:12]]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-rewind-across-a-row-repeats-its-samples.md"
+)
+def test_a_rewind_across_a_row_passes_over_what_it_has_given_up():
+    mixture = Mixture([[0, 1, 0], [20, 1, 1]])
+    given_up = set(map(mixture.at, range(17, 26)))
+    assert given_up.isdisjoint(map(mixture.delayed([(17, 9)], 1).at, range(26, 50)))
 
 
 def refused(run, why, **given):  # noqa: F811

@@ -223,6 +223,7 @@ REFUSED = {
     "steps.tsv": (b'id\ttext\n1\t"Steps:\n1.\tMix"\n', "--no-quoting .* or --quoting"),
     "belied.tsv": (b'id\ttext\n1\t27"\n2\t"A ""b"" c"\n', "--no-quoting .* or --quoting"),
     "spaces.csv": (b'id,text\n1, "one"\n', "a space before it"),
+    "swapped.csv": (b"id,text\n1,one\ntext,id\ntwo,2\n", "another order"),
     "twice.csv": (b"text,text\na,b\n", "two columns"),
     "rows.txt": (b"- id: 1\n  text: one\n- id: 2\n  text: two\n", "YAML"),
     "documents.txt": (b"---\ntext: one\n---\ntext: two\n", "YAML"),

@@ -119,8 +119,10 @@ class Table:
             return None
         if len(row) != len(self._names):
             return Flaw(f"has {len(row)} cells, not {len(self._names)}")
-        if [cell.strip(f"{BYTE_ORDER_MARK}{QUOTE} ") for cell in row] == self._names:
+        if (names := [cell.strip(f"{BYTE_ORDER_MARK}{QUOTE} ") for cell in row]) == self._names:
             return None
+        if names[0] in self._names and sorted(names) == sorted(self._names):
+            raise Error(f"{self._path} has its header again in another order, {names}: give each table as a file")
         if "\0" in (text := row[self._place]):
             return Flaw("has a zero byte")
         return text.rstrip(" ") if self._pads_ends else text
