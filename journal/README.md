@@ -375,3 +375,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Calm weights](1061-calm-weights.md)
 - [A stage's needs are one list](1020-a-stages-needs.md)
 - [What must be exact travels exactly](1030-what-must-be-exact.md)
+- [Two seeds of `states --production`](1070-two-production-seeds.md)

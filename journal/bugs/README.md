@@ -14,6 +14,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [In a pipeline that 0.3.0 began, aborts still use samples up](an-older-pipeline-uses-its-data-up.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
+- [Without microbatches, a plan can take a stage's last live trainer](a-plan-takes-a-stages-last-live-trainer.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)

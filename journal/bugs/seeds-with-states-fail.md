@@ -36,5 +36,7 @@ The table's seeds replay on `009f696a`, and have [since moved](../520-one-core-f
 
 [A later sweep](../925-why-the-conductor-stays-large.md#the-sweep) lists nine more seeds, of several stories.
 
-Of seeds 2000 to 2199 of `scarcity --editions`, five fail, all trials. In 2016, 2060, 2101 and 2191 stages pass no microbatches, and a plan takes a stage's last live trainer before the others are known to have ended.
-That stage then waits [five minutes](../1020-a-stages-needs.md#the-rule) for one. In 2005, peers without trainers are drawn for a checkpoint one after another, and each has its time.
+Of seeds 2000 to 2199 of `scarcity --editions`, five fail, all trials. In four, [a plan takes a stage's last live trainer](a-plan-takes-a-stages-last-live-trainer.md).
+In 2005, peers without trainers are drawn for a checkpoint one after another, and each has its time.
+
+In `states --production` 1139 and 1347, [the judge lacks two of the product's rules](../1070-two-production-seeds.md).

@@ -138,3 +138,4 @@ The proofs and later finds that are not fixed.
 | [In a stage of two, the guard can abort a step and blame an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md) | no test |
 | [One replica's wrong update aborts a pipeline's step](../bugs/one-wrong-update-aborts-a-pipelines-step.md) | no test |
 | [In a pipeline's stage of two, one collapsed uplink can abort a step](../bugs/a-trickle-of-an-uplink-aborts-a-stage-of-two.md) | no test |
+| [Without microbatches, a plan can take a stage's last live trainer](../bugs/a-plan-takes-a-stages-last-live-trainer.md) | `TestAStageWhoseLastLiveTrainerIsMovedSoonHasAnother` |

@@ -150,6 +150,7 @@ func TestOtherSeedsWithStates(t *testing.T) {
 		{980003168, Archiving.WithTarget().AsHeavy(), 4, "no 2 rounds in a row have answered every peer"},
 		{960002379, States.AsHeavy(), 66, "is undecided after"},
 		{960001089, Custody, 0, "must not own"},
+		{1139, States.InProduction(), 2, "with the turnout {present:0"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			testkit.KnownBug(t, "seeds-with-states-fail", c.symptom)

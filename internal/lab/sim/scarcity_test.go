@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // scarce plays a production pipeline with a long deadline until its third step is decided.
@@ -171,4 +172,15 @@ func TestAStageThatOnlyAveragesGetsTrainersOnceItsOwnHaveLongBeenSilent(t *testi
 		last := w.ledger.receipt(1, w.ledger.lastStep(1))
 		return last.Step > step && last.Aborted == ""
 	})
+}
+
+// About one seed in fifty shows it, so some will after a change that moves them all.
+func TestAStageWhoseLastLiveTrainerIsMovedSoonHasAnother(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-plan-takes-a-stages-last-live-trainer", string(progress))
+	for seed := uint64(2016); seed < 2416; seed++ {
+		if v := Run(seed, nil, Scarcity.WithEditions()).Violation; v != nil && v.Promise == progress {
+			t.Fatalf("seed %d fails %v", seed, v)
+		}
+	}
 }
