@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -88,6 +90,20 @@ func (c Change) Check() error {
 		return errors.New("--learning-rate-factor must be a number above 0: to hold the model still, pause the run")
 	}
 	return c.checkSettings()
+}
+
+// Named lists the fields of the controls that the change sets, be it to the values that they have.
+func (c Change) Named() (fields []protoreflect.Name) {
+	for field, isNamed := range map[protoreflect.Name]bool{
+		"state": c.State != nil, "deadline_ms": c.Deadline != nil, "learning_rate_factor": c.LearningRateFactor != nil,
+		"unguarded": c.Unguarded != nil, "microbatches": c.Microbatches != nil, "target_ms": c.Target != nil || c.Noise != nil,
+		"least_version": c.LeastVersion != nil, "terms": c.Terms != nil, "edition": c.BackTo != nil,
+	} {
+		if isNamed {
+			fields = append(fields, field)
+		}
+	}
+	return fields
 }
 
 // After returns the next version of the controls, which may be nil.

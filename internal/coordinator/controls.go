@@ -53,7 +53,7 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	if before.Version == 0 {
 		after = change.AtOnce
 	}
-	stored, err := c.ledger.ChangeControls(ctx, after)
+	stored, err := c.ledger.ChangeControls(ctx, after, change.Named()...)
 	if err != nil {
 		return 0, err
 	}

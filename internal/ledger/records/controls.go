@@ -6,16 +6,17 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/commonweal/swarmweave/internal/ledger/wayback"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// ChangeControls stores what change makes of the organiser's controls, and returns it.
-func (b *Book) ChangeControls(ctx context.Context, change func(*pb.Controls) *pb.Controls) (*pb.Controls, error) {
+// ChangeControls stores what change makes of the organiser's controls, and returns it. A command gives the fields that it names.
+func (b *Book) ChangeControls(ctx context.Context, change func(*pb.Controls) *pb.Controls, named ...protoreflect.Name) (*pb.Controls, error) {
 	return update(ctx, b, controlsKey, func(kept *pb.Controls) *pb.Controls {
 		if changed := change(kept); changed != kept {
-			return wayback.Dated(kept, changed, uint64(max(0, time.Now().UnixMicro())))
+			return wayback.Dated(kept, changed, uint64(max(0, time.Now().UnixMicro())), named...)
 		}
 		return kept
 	})

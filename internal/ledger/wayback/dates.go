@@ -54,16 +54,25 @@ func HasLater(dates, than []*pb.Date) bool {
 	return slices.ContainsFunc(dates, func(date *pb.Date) bool { return date.At > dateOf(than, date.Setting) })
 }
 
-// Dated is a copy of the new controls, with dates for what has changed since the old ones, which may be nil.
-func Dated(old, changed *pb.Controls, clockUs uint64) *pb.Controls {
+// Dated is a copy of the new controls, with dates for what has changed since the old ones, which may be nil, and for the
+// fields that a command has named. To name the value that this branch has must still overrule an earlier command on another.
+func Dated(old, changed *pb.Controls, clockUs uint64, named ...protoreflect.Name) *pb.Controls {
 	changed = pb.ShallowCopy(changed)
 	changed.Dates = old.GetDates()
 	eachDated(func(field protoreflect.FieldDescriptor, setting uint32) {
-		if !old.ProtoReflect().Get(field).Equal(changed.ProtoReflect().Get(field)) {
+		hasChanged := !old.ProtoReflect().Get(field).Equal(changed.ProtoReflect().Get(field))
+		if cmp.Or(settings[field.Name()], field.Name()) == "editions" { // one that comes into force is no new command
+			hasChanged = len(old.GetEditions()) != len(changed.Editions) || wanted(old).GetNumber() != wanted(changed).GetNumber()
+		}
+		if hasChanged || slices.Contains(named, field.Name()) {
 			changed.Dates = Latest(changed.Dates, []*pb.Date{{Setting: setting, At: max(clockUs, dateOf(old.GetDates(), setting)+1)}})
 		}
 	})
 	return changed
+}
+
+func wanted(of *pb.Controls) *pb.Edition {
+	return cmp.Or(of.GetComing(), of.GetEdition(), &pb.Edition{})
 }
 
 // withLater is a ledger's controls with those of another branch's settings that are later, or the very controls if none is.
@@ -82,16 +91,16 @@ func withLater(own, other *pb.Controls) *pb.Controls {
 	})
 	merged.Version, merged.Dates = max(own.Version, other.Version)+1, Latest(own.Dates, other.Dates)
 	// No step here has begun the other's edition, which needs a checkpoint to begin from.
-	wanted := cmp.Or(merged.Coming, merged.Edition, &pb.Edition{})
+	next := wanted(merged)
 	merged.Edition, merged.Boundaries, merged.Coming = own.Edition, own.Boundaries, nil
 	isSame := func(a, b *pb.Edition) bool { return a.Id == b.Id && bytes.Equal(a.Code, b.Code) }
 	hasParted := len(merged.Editions) < len(own.Editions) || !slices.EqualFunc(merged.Editions[:len(own.Editions)], own.Editions, isSame)
 	if hasParted { // both branches have published, under the same numbers
-		wanted = &pb.Edition{Number: uint64(len(own.Editions)) + 1, Code: wanted.Code, OnlyPublished: wanted.OnlyPublished, Author: wanted.Author, Id: wanted.Id}
-		merged.Editions = append(slices.Clip(own.Editions), wanted)
+		next = &pb.Edition{Number: uint64(len(own.Editions)) + 1, Code: next.Code, OnlyPublished: next.OnlyPublished, Author: next.Author, Id: next.Id}
+		merged.Editions = append(slices.Clip(own.Editions), next)
 	}
-	if wanted.Number != own.Edition.GetNumber() {
-		merged.Coming = controls.EditionOf(merged, wanted.Number)
+	if next.Number != own.Edition.GetNumber() {
+		merged.Coming = controls.EditionOf(merged, next.Number)
 	}
 	return merged
 }
