@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -204,8 +205,14 @@ def test_a_replay_finds_the_first_step_that_a_lone_member_made_on_wrong_weights(
     swarm.control("set", production=True, coordinators=1, code_key=tmp_path / "key")
     peer.close()
     replayers = [swarm.add_peer("ada"), swarm.add_peer("ben")]
-    together(wrap, replayers)
-    together(lambda peer: peer.close(), replayers)
+    both = threading.Barrier(2, timeout=120)
+
+    def replay(peer):  # in one thread, as a wrapper saves nothing while the one that used it seems to live on
+        wrap(peer)
+        both.wait()
+        peer.close()
+
+    together(replay, replayers)
     deadline = time.monotonic() + 60
     while "computed on wrong weights" not in (status := swarm.control("status")):
         assert time.monotonic() < deadline, status
