@@ -18,14 +18,19 @@ import (
 
 // A second is how a stage's open step stands with that.
 type second struct {
-	// lackedSince is zero unless just one computer has shown a sketch. isShown says that two have, or that the run is a trial.
-	lackedSince time.Time
-	isShown     bool
+	// isLacking says that just one computer has shown a sketch, and isShown that two have, or that the run is a trial.
+	isLacking, isShown bool
+}
+
+// A want is a stage's want of a second. It lasts through aborted steps, or each step that is skipped for it would wait anew.
+type want struct {
+	since time.Time
+	step  uint64 // in which it was last seen
 }
 
 // awaitsSecond is false of a round that has begun, which must end by its own clock.
 func (s *stage) awaitsSecond() bool {
-	return !s.second.lackedSince.IsZero() && !s.started() && !s.has((*seat).Known)
+	return s.second.isLacking && !s.started() && !s.has((*seat).Known)
 }
 
 // seekSecond must come before hand-ins are taken in.
@@ -36,12 +41,15 @@ func (s *stage) seekSecond(now time.Time) {
 		shown = slices.Concat(s.ballot.Keys(), idsOf(s.seats, (*seat).showsSketch))
 	}
 	isShown := !s.isProduction() || s.areOnTwoComputers(slices.Compact(slices.Sorted(slices.Values(shown))))
-	if isShown || len(shown) == 0 || s.goesWithoutSketches() {
-		s.second = second{isShown: isShown}
-	} else {
-		s.second = second{lackedSince: cmp.Or(s.second.lackedSince, now)}
+	isMoot := !isShown && (s.goesWithoutSketches() || len(shown) == 0 && s.has((*seat).sendsNoSketch))
+	s.second = second{isLacking: !isShown && !isMoot && len(shown) > 0, isShown: isShown}
+	if isShown || isMoot || s.wantOfSecond.step != s.step && s.last.GetAborted() == "" {
+		s.wantOfSecond = want{}
 	}
-	if wasHeld && s.second.lackedSince.IsZero() && s.isOpen() {
+	if s.second.isLacking {
+		s.wantOfSecond = want{cmp.Or(s.wantOfSecond.since, now), s.step}
+	}
+	if wasHeld && !s.second.isLacking && s.isOpen() {
 		s.release(now)
 	}
 }
@@ -63,18 +71,19 @@ func (s *seat) showsSketch() bool {
 	return !s.revoked && (isSound(s.stage.standsWith(s.last)) || slices.ContainsFunc(s.stage.askedWith(s.last), isSound))
 }
 
+func (s *seat) sendsNoSketch() bool {
+	isBare := func(ask *pb.Ask) bool { return ask.Serves && ask.Sketch == nil }
+	return s.offer().GetWeight() > 0 && s.offer().Sketch == nil || slices.ContainsFunc(s.last.GetWork().GetAsks(), isBare)
+}
+
 // goesWithoutSketches is as in alarm.Ballot.Count, or one key could stop a run that only averages.
 func (s *stage) goesWithoutSketches() bool {
-	sendsNone := func(seat *seat) bool {
-		isBare := func(ask *pb.Ask) bool { return ask.Serves && ask.Sketch == nil }
-		return seat.offer().GetWeight() > 0 && seat.offer().Sketch == nil || slices.ContainsFunc(seat.last.GetWork().GetAsks(), isBare)
-	}
-	return !s.last.GetSketched() && s.count(sendsNone) > 1
+	return !s.last.GetSketched() && s.count((*seat).sendsNoSketch) > 1
 }
 
 // whyUnconfirmed is empty unless the open step has lacked a second computer's sketch for longer than a hiccup.
 func (s *stage) whyUnconfirmed(now time.Time) string {
-	if since := s.second.lackedSince; since.IsZero() || now.Sub(since) < commit.SilentAfter || controls.Halts(s.plan) {
+	if since := s.wantOfSecond.since; since.IsZero() || now.Sub(since) < commit.SilentAfter || controls.Halts(s.plan) {
 		return ""
 	}
 	if !s.has(func(seat *seat) bool { return seat.isThere(now) && !seat.last.GetStanding().GetFinishing() }) {

@@ -80,3 +80,31 @@ func TestAnOutvotedReplicaIsToldThoughItIsOutOfTheStep(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestTheWantOfASecondLastsThroughAbortedSteps(t *testing.T) {
+	s, _ := newLatePair(t)
+	s.play(scriptedDeadline, s.holding)
+	since := s.waitingSince
+	s.Stored(s.now, &pb.Receipt{Step: 2, Plan: 1, Aborted: "skipped", Sketch: sketchOf(1), Sketched: true})
+	if s.play(time.Second, s.holding); since.IsZero() || s.waitingSince != since {
+		t.Errorf("it has waited since %v, and now since %v", since, s.waitingSince)
+	}
+}
+
+func TestAnOutvotedSurvivorThatContradictsTheArchivePausesNoRun(t *testing.T) {
+	for _, wasOutvoted := range []bool{false, true} {
+		s := inProduction(newScript(t, fastLink, fastLink))
+		s.peers[0].sketch, s.peers[1].idle = sketchOf(1), true
+		if wasOutvoted {
+			s.seats[0].conduct.Left = 2
+		}
+		for range 2 {
+			s.playBesideAuditor(2)
+			s.nextStep()
+			s.peers[0].handedInAt = time.Time{}
+		}
+		if (s.Objection() == nil) != wasOutvoted {
+			t.Errorf("it was outvoted: %v, and the objection is %v", wasOutvoted, s.Objection())
+		}
+	}
+}

@@ -291,10 +291,16 @@ func (s *stage) noteSketches(receipt *pb.Receipt) {
 	} else if archive := s.awaitedArchive(); archive != nil {
 		receipt.Tie = append(receipt.Tie, archive)
 	}
-	if t.Recurs {
+	if t.Recurs && !s.isLoneAndOutvoted() {
 		s.contradiction = &pb.Verdict{Compared: &pb.Snapshot{Stage: receipt.Stage, Step: s.last.Step}, Detail: "its state is unlike every trainer's, also after a replay"}
 		s.contradiction.BorneOutStep = s.registrar.LastIndependent(s.index)
 	}
+}
+
+// isLoneAndOutvoted reports whether a production step's only voter has lately been unlike two others. Its word puts no earlier step in doubt.
+func (s *stage) isLoneAndOutvoted() bool {
+	voters := s.tally.Voters()
+	return s.isProduction() && len(voters) == 1 && s.seatOf[voters[0].Id] != nil && s.seatOf[voters[0].Id].conduct.Left > 0
 }
 
 func isAmong(parties []*pb.Volunteer, id uint64) bool {

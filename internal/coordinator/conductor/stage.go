@@ -32,11 +32,12 @@ type stage struct {
 	recentStarts  map[uint64]time.Time // by step
 	skipsTo       uint64               // see skip
 	waitingSince  time.Time            // see waits.go; through any steps that it has skipped
-	postponed     bool                 // others are paced first
-	entangled     bool                 // one of its volunteers has a seat in another stage too
-	heard         []*seat              // whose reports it has yet to take in
-	reported      []*pb.Progress_Flow  // by seat: scratch for noteProgress
-	silentFor     time.Duration        // since all its peers have counted as gone
+	wantOfSecond  want
+	postponed     bool                // others are paced first
+	entangled     bool                // one of its volunteers has a seat in another stage too
+	heard         []*seat             // whose reports it has yet to take in
+	reported      []*pb.Progress_Flow // by seat: scratch for noteProgress
+	silentFor     time.Duration       // since all its peers have counted as gone
 	churn         churn.Tally
 	hardness      hardness
 	wantsGuests   bool              // more owners would gain it time, or did in its last step

@@ -23,7 +23,7 @@ func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
 		return alarm.BorneOut
 	}
 	switch finding := s.ballot.Find(id, shown.Sketch, s.audit.sketch); {
-	case s.scriptFollows() && len(s.seats) > 1, finding == alarm.Outvoted:
+	case (s.audit.sketch != nil || s.scriptFollows()) && len(s.seats) > 1, finding == alarm.Outvoted:
 		return finding
 	case finding == alarm.BorneOut || len(s.seats) < 3:
 		return alarm.BorneOut

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
 // show has a seat's trainer ask for a step on the state after some step, and hand in with the same sketch.
@@ -104,5 +106,15 @@ func TestWeightsThatChangeAfterTheirStagesVerdictSpoilTheStep(t *testing.T) {
 	s.peers[2].hand.Sketch, s.peers[2].hand.Waits = sketchOf(2), true
 	if s.play(time.Second, s.holding); len(s.receipts) != 2 || s.receipts[1].Cause != "tainted" {
 		t.Errorf("the receipts are %v", s.receipts)
+	}
+}
+
+func TestAReplicaThatIsUnlikeTheArchivesScriptWaitsForItsFellow(t *testing.T) {
+	s := newSwiftScript(t, 2)
+	s.last, s.audit = &pb.Receipt{Sketch: sketchOf(1)}, audit{id: theArchive, sketch: sketchOf(2)}
+	for state, want := range map[float32]alarm.Finding{2: alarm.BorneOut, 9: alarm.Disputed} {
+		if got := s.findingOn(1, crew.State{After: s.step - 1, Sketch: sketchOf(state)}); got != want {
+			t.Errorf("the finding on the state %v is %v", state, got)
+		}
 	}
 }
