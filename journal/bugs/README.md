@@ -691,6 +691,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [The wait for a second computer had three holes](the-wait-for-a-second-has-three-holes.md)
 - [A backup's last pin made `recover` demand `--force`](a-backups-last-pin-makes-recover-demand-force.md)
 - [A run stands beside peers that could help](a-stage-without-trainers-stops-the-run.md)
 - [A peer without a trainer holds up checkpoints and halts](a-peer-without-a-trainer-holds-up-checkpoints.md)
