@@ -5,6 +5,10 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [Steps from before a force by 0.3.0 did not come back](steps-before-an-older-force-do-not-come-back.md)
+- [A variable that forces acts again on an image from before its use](a-force-variable-acts-again-on-an-earlier-image.md)
+- [A late witness displaces newer checkpoints and editions](a-late-witness-displaces-newer-checkpoints.md)
+- [Receipts that come back late earn no credit](late-receipts-earn-no-credit.md)
 - [A rewind across a mixture's row brings that row's given-up samples back](a-rewind-across-a-row-repeats-its-samples.md)
 - [A pipeline's step that only some stages had heard of could not be recovered](a-pipelines-half-heard-step-needs-force.md)
 - [Until a stored run speaks protocol 11, its extra values are still coded](extra-values-are-coded-at-level-10.md)
