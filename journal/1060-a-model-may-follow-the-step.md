@@ -18,7 +18,7 @@ One that skips other blocks in every step [had its honest trainers stopped](bugs
 
 - **A trainer that waits follows the run.** After 4 s, and then after at most 32, it goes back to its loop, catches up, and answers in that step. So it also hears of a stop, a move or an edition.
 - **Meanwhile the others answer in every step**, until they share one with it, or it has come back six times.
-- **It stops only if a larger group has answered otherwise in one of its own steps**, and it is still outvoted with a later step's answer.
+- **It stops only if a larger group has answered otherwise in one of its steps [since it last worked](bugs/a-slow-schedule-stops-the-fastest-trainer.md)**, and it is still outvoted with a later step's answer.
 - **A trainer whose answer has changed twice is restless**, until it gives one answer in three steps. The restless hold nobody up, and count as one group against the steady. So one flaky machine is still held to its stage, and a stage whose model follows the step trains unjudged. The precedent keeps that for the next leader, which logs it.
 
 ## Measured

@@ -30,7 +30,7 @@ With two questions each, for Llama, Mixtral, Gemma 1 to 3, Qwen3.5, Qwen3-Next a
 
 | | The cause | Now |
 | --- | --- | --- |
-| [Another attention kernel](bugs/padding-outvotes-an-honest-kernel.md) | Places that may attend to nothing | The question's masks have no padding |
+| [Another attention kernel](bugs/padding-outvotes-an-honest-kernel.md) | Places that may attend to nothing | Outputs at padded places are left out. Taking the padding out [hid a fault](bugs/a-kernel-that-ignores-padding-passes-the-probe.md) |
 | [Autocast in frozen layers](bugs/frozen-layers-outvote-autocast.md) | Only trained weights were jolted | The smallest frozen ones are too, up to 16M values. That ResNet went from 13 margins to 0.48 |
 
 Making frozen weights up as well would take no copies. But a module may cache what it derives from them, and would keep the made-up result. Hooks that jolt activations could be compiled into a module for good.

@@ -8,8 +8,8 @@
 
 **Cause.** The probe judged padded places, which each kernel fills in its own way, and no loss reads.
 
-**Fix.** The question's masks have no padding.
+**Fix.** The question's masks had no padding, which [hid a fault](a-kernel-that-ignores-padding-passes-the-probe.md). Now every place has something to attend to, and outputs at padded places are left out.
 
 **Test.** `test_kernels_that_differ_only_at_padded_places_answer_alike`.
 
-**Cost.** A fault that needs padding is not seen. A mask that a module derives from its tokens keeps its padding.
+**Cost.** A mask that a module derives from its tokens keeps its padding.

@@ -203,6 +203,52 @@ def test_kernels_that_differ_only_at_padded_places_answer_alike(form):
     assert are_alike(question.answer(asked := question.pose(one), one), question.answer(asked, other))
 
 
+def attending(name, seen, is_causal, kernel):
+    """A place that attends to nothing gets zeros."""
+    torch.manual_seed(0)
+    module = nn.Linear(WIDTH, 3 * WIDTH)
+
+    def run(x):
+        allowed = x[name].bool()[:, None].expand(-1, 32, -1) | (kernel == "ignores padding")
+        mixed = nn.functional.scaled_dot_product_attention(
+            *module(x["hidden"]).chunk(3, -1), allowed.tril() if is_causal else allowed
+        )
+        return {"": mixed * x[name][..., None] if kernel == "skips padding" else mixed}
+
+    return Sample(module, run, {"hidden": torch.randn(4, 32, WIDTH).requires_grad_(), name: seen.long()})
+
+
+RIGHT_PADDED = torch.arange(32) < torch.tensor([32, 12, 8, 5])[:, None]
+
+
+@pytest.mark.parametrize("name", ["attention_mask", "mask"])
+@pytest.mark.parametrize("is_causal", [False, True])
+def test_a_kernel_that_ignores_padding_answers_otherwise(name, is_causal):
+    seen = RIGHT_PADDED.flip(1) if is_causal else RIGHT_PADDED
+    one, other = (attending(name, seen, is_causal, kernel) for kernel in ("plain", "ignores padding"))
+    assert not are_alike(question.answer(asked := question.pose(one), one), question.answer(asked, other))
+
+
+@pytest.mark.parametrize("kernel", ["skips padding", "ignores padding"])
+@pytest.mark.parametrize("name", ["attention_mask", pytest.param("mask", marks=DERIVED.marks)])
+def test_causal_kernels_that_differ_only_after_the_last_token_answer_alike(name, kernel):
+    one, other = (attending(name, RIGHT_PADDED, True, own) for own in ("plain", kernel))
+    assert are_alike(question.answer(asked := question.pose(one), one), question.answer(asked, other))
+
+
+@pytest.mark.parametrize("places", [[8, 12, 0, 16], [1, 0, 0, 1], [0, 32, 0, 32]])
+def test_a_masks_empty_row_hides_no_branch(places):
+    module = nn.ModuleList(nn.Linear(WIDTH, WIDTH) for _ in range(2))
+    inputs = {"patches": torch.randn(4, 32, WIDTH), "image_mask": torch.arange(32) < torch.tensor(places)[:, None]}
+
+    def run(x):
+        return {"": torch.where(x["image_mask"][..., None], *(branch(x["patches"]) for branch in module))}
+
+    first = question.answer(asked := question.pose(sample := Sample(module, run, inputs)), sample)
+    module[0].register_forward_hook(lambda _, __, x: shrink(x))
+    assert not are_alike(first, question.answer(asked, sample))
+
+
 def resnet():
     torch.manual_seed(0)
     model = transformers.ResNetModel(transformers.ResNetConfig(embedding_size=16, hidden_sizes=[16, 32, 64, 128]))

@@ -42,6 +42,7 @@ func (h history) step() uint64 { return h.steps[len(h.steps)-1] }
 
 func (h history) isRestless() bool { return h.changes >= restlessChanges }
 
-func (h history) sharesAStep(other history) bool {
-	return slices.ContainsFunc(h.steps, func(step uint64) bool { return slices.Contains(other.steps, step) })
+// wasMetBy says whether another answered in a step since this one last worked. Answers may have drifted since any earlier one.
+func (h history) wasMetBy(other history) bool {
+	return slices.ContainsFunc(h.steps[max(0, len(h.steps)-1-h.returns):], func(step uint64) bool { return slices.Contains(other.steps, step) })
 }

@@ -59,9 +59,11 @@ type vote struct {
 	question []byte
 	answer   []*pb.Probe_Row
 	history
-	sinceMs     uint64
-	heardAt     time.Time
-	isUndecided bool
+	sinceMs uint64
+	heardAt time.Time
+	found   pb.Finding_Kind
+	// The step in which it ceased to answer as the precedent does, if it ever did.
+	partedIn uint64
 	// A precedent whose peer now answers otherwise has no voice, and still decides a tie.
 	isRecanted bool
 }
@@ -96,7 +98,7 @@ func (j *Jury) Hear(now time.Time, from Peer, p *pb.Probe) (*pb.Finding, *pb.Pre
 		return &pb.Finding{Question: question}, nil
 	}
 	finding := j.judge(now, own)
-	own.heardAt, own.isUndecided = now, finding.Kind == pb.Finding_KIND_UNDECIDED
+	own.heardAt, own.found = now, finding.Kind
 	if finding.Kind != pb.Finding_KIND_AGREED {
 		return finding, nil
 	}
@@ -131,9 +133,12 @@ func (j *Jury) replace(now time.Time, was, v *vote) *vote {
 		v.sinceMs = 1 // it is the elder
 	}
 	if was != nil {
-		v.history = was.after(v.step(), areAlike(was, v), was.isUndecided)
+		v.history = was.after(v.step(), areAlike(was, v), was.found != pb.Finding_KIND_AGREED)
 	} else if p != nil && p.isRestless() {
 		v.changes = restlessChanges
+	}
+	if p != nil {
+		p.note(was, v)
 	}
 	held := 0
 	j.votes = slices.DeleteFunc(j.votes, func(other *vote) bool { return other == was })
@@ -183,7 +188,7 @@ func (j *Jury) judge(now time.Time, own *vote) *pb.Finding {
 		}
 		finding.Kind, finding.Rival = pb.Finding_KIND_UNDECIDED, rival.Name
 		// A model may compute otherwise in any step, so only answers of one step convict.
-		if lead(slices.DeleteFunc(theirs, func(v *vote) bool { return !v.sharesAStep(own.history) }), ours) > 0 {
+		if lead(slices.DeleteFunc(theirs, func(v *vote) bool { return !own.wasMetBy(v.history) }), ours) > 0 {
 			finding.Kind = pb.Finding_KIND_OUTVOTED
 			break
 		}
@@ -194,8 +199,8 @@ func (j *Jury) judge(now time.Time, own *vote) *pb.Finding {
 // isAskedAgain has a trainer answer in every step, until one that waits has come back in one of them.
 func (j *Jury) isAskedAgain(own *vote) bool {
 	return slices.ContainsFunc(j.votes, func(v *vote) bool {
-		return v.isUndecided && v.topic == own.topic &&
-			(v.step() > own.step() || (v.returns < mostReturns && !v.sharesAStep(own.history) && !areAlike(v, own)))
+		return v.found == pb.Finding_KIND_UNDECIDED && v.topic == own.topic &&
+			(v.step() > own.step() || (v.returns < mostReturns && !v.wasMetBy(own.history) && !areAlike(v, own)))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
@@ -219,6 +220,57 @@ func TestNobodyIsStoppedOrKeptWaitingByAModelThatFollowsTheStep(t *testing.T) {
 				t.Errorf("they waited %v steps, and gave %d answers", waited, answers)
 			}
 		})
+	}
+}
+
+func TestAnswersThatDriftOutvoteNobodyWhoAnswersMoreOften(t *testing.T) {
+	c := newCourt()
+	c.hear(t, word{1, 1, 0, agreed}, word{2, 1, 0, agreed}, word{3, 1, 0, agreed})
+	c.hear(t, word{3, 10, 0.3, agreed}, word{3, 20, 0.6, undecided}, word{3, 23, 0.7, undecided})
+	c.hear(t, word{1, 0, 0, again}, word{1, 24, 0.7, agreed}, word{3, 0, 0, agreed})
+}
+
+func TestATrainerThatDriftsAloneIsOutvotedInTwoSteps(t *testing.T) {
+	c := newCourt()
+	c.hear(t, word{1, 1, 0, agreed}, word{2, 1, 0, agreed}, word{3, 1, 0, agreed}, word{3, 10, 0.3, agreed}, word{3, 20, 0.6, undecided})
+	c.hear(t, word{1, 23, 0, again}, word{2, 23, 0, again}, word{3, 23, 0.6, outvoted}, word{3, 26, 0.6, outvoted})
+}
+
+func TestTheLastTrainerInheritsALeaversAnswerUnlessThatWasBorneOutAgainstIt(t *testing.T) {
+	for name, story := range map[string]struct {
+		words  []word
+		isHeir bool
+	}{
+		"the model changes":        {[]word{{2, 1, 0, agreed}, {2, 9, 1, undecided}, {2, 9, 1, undecided}}, true},
+		"it never agreed":          {[]word{{2, 9, 1, undecided}}, false},
+		"the leaver answered then": {[]word{{2, 1, 0, agreed}, {1, 9, 0, agreed}, {2, 9, 1, undecided}}, false},
+		"the leaver answered last": {[]word{{2, 1, 0, agreed}, {2, 9, 1, undecided}, {1, 10, 0, again}, {2, 12, 1, undecided}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCourt()
+			c.hear(t, word{1, 1, 0, agreed})
+			c.hear(t, story.words...)
+			if c.stopAwaiting(2, 1, 2) || c.stopAwaiting(2, 2, 3) || c.stopAwaiting(2) {
+				t.Fatal("it does not wait for one that may answer")
+			}
+			if c.stopAwaiting(2, 2) != story.isHeir {
+				t.Fatalf("it is the heir: %v", !story.isHeir)
+			}
+			if story.isHeir {
+				c.hear(t, word{2, 0, 0, agreed}, word{3, 9, 5, undecided})
+			}
+		})
+	}
+}
+
+func TestTheLastTrainerInheritsALeaversAnswerUnderANewLeader(t *testing.T) {
+	testkit.KnownBug(t, "a-new-leader-forgets-a-precedents-heir", "it waits for good")
+	c := newCourt()
+	c.hear(t, word{1, 1, 0, agreed}, word{2, 1, 0, agreed})
+	c.changeLeader()
+	c.now = c.now.Add(Lasts)
+	if c.ask(2, probe(9, 1)).Kind != agreed && !c.stopAwaiting(2, 2) {
+		t.Fatal("it waits for good")
 	}
 }
 

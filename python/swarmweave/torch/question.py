@@ -37,6 +37,7 @@ TRIES = 3
 # See journal/1061-calm-weights.md.
 SCALES, WIDEST = (1, 1 / 2, 1 / 4, 1 / 8), 1 / 3
 BLIND = 1 / 2  # a margin of so much of its tensor passes half of that
+TRANSFORMERS_MASK = "attention_mask"
 TORCHS = frozenset(vars(torch.nn.Module()))  # the attributes that every module has
 
 
@@ -75,7 +76,7 @@ def pose(of: Sample) -> bytes:
             size = arithmetic.norm([x.detach()]) / math.sqrt(x.numel() or 1)
             forms[name] = {"shape": x.shape, "size": size if 0 < size < math.inf else 1, "signed": bool((x < 0).any())}
         else:
-            kept[name] = _without_padding(name, x.detach().cpu().clone(memory_format=torch.contiguous_format))
+            kept[name] = _with_keys_for_all(name, x.detach().cpu().clone(memory_format=torch.contiguous_format))
     with _leaving_no_mark(of) as device:
         before = generators.places(device)
         of.run({name: x.clone() for name, x in of.inputs.items()})
@@ -87,20 +88,33 @@ def pose(of: Sample) -> bytes:
     return question
 
 
-def _without_padding(name: str, x: torch.Tensor) -> torch.Tensor:
-    """Each kernel has its own output for a place that may attend to nothing, and no loss reads that."""
-    is_transformers = name.endswith("attention_mask")  # so 0 hides, where torch's own layers have True
-    if x.dim() == 2 and is_transformers and bool((x >= 0).all()):
-        x.masked_fill_(x == 0, 1)
+def _marks_tokens(name: str, x: torch.Tensor) -> bool:
+    """Only of such a mask is it known that 0 is padding. Torch's own layers have True there."""
+    return name.endswith(TRANSFORMERS_MASK) and x.dim() == 2 and bool((x >= 0).all())
+
+
+def _with_keys_for_all(name: str, x: torch.Tensor) -> torch.Tensor:
+    """Each kernel has its own output for a place that may attend to nothing. Padding stays, as one may ignore it."""
+    if _marks_tokens(name, x):
+        x[:, :1].masked_fill_(x[:, :1] == 0, 1)
     elif x.dim() == 2 and "mask" in name and x.shape[0] != x.shape[1] and x.numel():
-        if len(whole := x[(x == x[:, :1]).all(1)]):
-            x[:] = whole[0]
+        if len(whole := x[(x == x[:, :1]).all(1)]):  # it may be no padding, so a row is only turned round
+            is_left_padded = x[:, 0] != whole[0, 0]
+            x[is_left_padded] = x[is_left_padded].flip(1)
     elif x.dim() > 2 and "mask" in name and x.shape[-1] == x.shape[-2]:
         if x.is_floating_point():
             x.diagonal(0, -2, -1).masked_fill_((x <= masks.HIDING).all(-1), 0)
-        elif is_transformers:
+        elif name.endswith(TRANSFORMERS_MASK):
             x.diagonal(0, -2, -1).masked_fill_((x == 0).all(-1), 1)
     return x
+
+
+def _at_tokens(output: torch.Tensor, inputs: Tensors) -> torch.Tensor:
+    """No loss reads a padded place, and some kernels skip it."""
+    for name, mask in inputs.items():
+        if output.shape[:2] == mask.shape and _marks_tokens(name, mask):
+            output = output.masked_fill((mask == 0).to(output.device)[(..., *[None] * (output.dim() - 2))], 0)
+    return output
 
 
 def _calm_scale(asked: _Question, of: Sample) -> float:
@@ -169,6 +183,7 @@ def _compute(asked: _Question, of: Sample, values: _Values) -> tuple[list[object
         ):
             outputs = of.run({name: x.clone() for name, x in inputs.items()})
             outputs = {name: x for name, x in sorted(outputs.items()) if x.requires_grad and x.is_floating_point()}
+            outputs = {name: _at_tokens(x, inputs) for name, x in outputs.items()}
             arithmetic.backward(outputs, {name: values.make(name, x.shape, x) for name, x in outputs.items()})
         if any(weight.grad is not None for weight in _weights(of)):
             raise Error("the module keeps references to weights, so it cannot be given others")
