@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A new leader forgets who shared a leaver's answer](a-new-leader-forgets-a-precedents-heir.md)
 - [Steps from before a force by 0.3.0 did not come back](steps-before-an-older-force-do-not-come-back.md)
 - [A variable that forces acts again on an image from before its use](a-force-variable-acts-again-on-an-earlier-image.md)
 - [A late witness displaces newer checkpoints and editions](a-late-witness-displaces-newer-checkpoints.md)
@@ -219,6 +220,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [A kernel that ignores padding passed the probe](a-kernel-that-ignores-padding-passes-the-probe.md)
+- [A mask's empty row blinded the probe](a-masks-empty-row-blinds-the-probe.md)
 - [Under two bits a value, statistics, marks and figures came back as noise](few-bits-spoil-the-extra-values.md)
 - [A pipeline dropped a small balancing term](a-pipeline-drops-a-small-balancing-term.md)
 - [Going back an edition ended the precedent](going-back-an-edition-ends-the-precedent.md)
@@ -638,6 +641,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [A slow schedule stopped the fastest trainer](a-slow-schedule-stops-the-fastest-trainer.md)
 - [With several optimizers, two schedules crashed](several-optimizers-lack-two-schedules.md)
 - [A model that follows the step had its trainers outvoted](a-model-that-follows-the-step-is-outvoted.md)
 - [Padding had an honest kernel outvoted](padding-outvotes-an-honest-kernel.md)
@@ -695,6 +699,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A leaver's answer stopped a model that follows the step](a-leavers-answer-stops-a-model-that-follows-the-step.md)
 - [The wait for a second computer had three holes](the-wait-for-a-second-has-three-holes.md)
 - [A backup's last pin made `recover` demand `--force`](a-backups-last-pin-makes-recover-demand-force.md)
 - [A run stands beside peers that could help](a-stage-without-trainers-stops-the-run.md)
