@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -18,5 +19,17 @@ func TestAForceThatIsLeftInAJoinersVariablesGivesNothingUp(t *testing.T) {
 	config.JoinToken = ""
 	if next := testkit.Must(config.WithoutUsedWord()); next.Word() != "" {
 		t.Errorf("its next start has %s", next.Word())
+	}
+}
+
+func TestAWordThatWasUsedDoesNotActOnAnEarlierImage(t *testing.T) {
+	testkit.KnownBug(t, "a-force-variable-acts-again-on-an-earlier-image", "is forced again")
+	config, image := Config{Dir: t.TempDir(), Force: true, Log: slog.New(slog.DiscardHandler)}, t.TempDir()
+	testkit.Check(t, os.CopyFS(image, os.DirFS(config.Dir)))
+	testkit.Check(t, SpendWord(config.Dir, testkit.Must(config.WithoutUsedWord()).Word()))
+	testkit.Check(t, os.RemoveAll(config.Dir))
+	testkit.Check(t, os.Rename(image, config.Dir))
+	if testkit.Must(config.WithoutUsedWord()).Force {
+		t.Error("the image is forced again")
 	}
 }

@@ -122,6 +122,39 @@ func (b *Book) Pardon(ctx context.Context, now time.Time) error {
 	}
 }
 
+// completePardon notes how far the ledger went at an earlier release's pardon, while its last receipts still show that.
+// It raises the stamp, so that witnesses copy the note.
+func (b *Book) completePardon(ctx context.Context) error {
+	for {
+		found, err := b.store.Read(ctx, clientv3.OpGet(credenceKey, clientv3.WithSerializable()))
+		if err != nil {
+			return err
+		}
+		credence, err := decode[pb.Credence](found.Value(0))
+		if err != nil || wayback.IsInDoubt(credence) || !wayback.LacksLastSteps(credence) {
+			return err
+		}
+		last := make([]*pb.Receipt, b.Settings().Stages)
+		for stage := range b.Settings().Stages {
+			if last[stage], err = b.lastReceipt(ctx, stage, clientv3.WithSerializable()); err != nil && !errors.Is(err, ErrUndecided) {
+				return err
+			}
+		}
+		if credence = wayback.WithLastSteps(credence, last); credence == nil {
+			return nil
+		}
+		encoded, err := encode(credence)
+		if err != nil {
+			return err
+		}
+		unchanged := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(credenceKey), "=", found.pairs(0)[0].ModRevision)}
+		writes := []clientv3.Op{clientv3.OpPut(credenceKey, encoded), clientv3.OpPut(stampKey, "")}
+		if result, err := b.store.Try(ctx, unchanged, writes, nil); err != nil || result.Succeeded {
+			return err
+		}
+	}
+}
+
 // Outbid ends the Term, so that the next is well beyond an epoch which the ledger has lost.
 // It does nothing if another Term has been claimed.
 func (t *Term) Outbid(ctx context.Context, lost uint64) error {

@@ -50,6 +50,9 @@ func (b *Book) Claim(ctx context.Context) (*Term, error) {
 			writes = append(writes, clientv3.OpPut(stampKey, ""))
 		}
 		if found, err = b.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", epoch)}, writes, look); err == nil && found.Succeeded {
+			if err := b.completePardon(ctx); err != nil {
+				return nil, err
+			}
 			return &Term{Book: b, Epoch: epoch + 1}, nil
 		}
 	}

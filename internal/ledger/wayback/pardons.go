@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -40,6 +42,28 @@ func Pardoned(before *pb.Credence, pardon *pb.Pardon) *pb.Credence {
 	return after
 }
 
+// LacksLastSteps reports whether the last pardon is an earlier release's, of which no steps have been noted since.
+func LacksLastSteps(c *pb.Credence) bool {
+	pardons := Pardons(c)
+	return len(pardons) > 0 && pardons[len(pardons)-1].IsUnmarked && len(pardons[len(pardons)-1].LastSteps) == 0
+}
+
+// WithLastSteps notes, of each stage's last receipt or nil, those that such a pardon has kept. It is nil if later steps have followed all.
+func WithLastSteps(c *pb.Credence, last []*pb.Receipt) *pb.Credence {
+	c = proto.CloneOf(c)
+	c.Pardons = Pardons(c)
+	pardon := c.Pardons[len(c.Pardons)-1]
+	for _, r := range last {
+		if r != nil && r.Epoch < pardon.Epoch {
+			pardon.LastSteps = append(pardon.LastSteps, r.Testimony())
+		}
+	}
+	if pardon.LastSteps == nil {
+		return nil
+	}
+	return c
+}
+
 // A verdict is what the pardons make of a step.
 type verdict int
 
@@ -57,9 +81,11 @@ func judge(pardons []*pb.Pardon, epoch uint64, stage uint32, step uint64) verdic
 		had := func(last *pb.Testimony) bool {
 			return last.Mark.Stage == stage && step <= last.Mark.Step && epoch <= last.Epoch
 		}
+		// An earlier release kept only its last pardon, and one before that may have given up steps of other epochs.
+		hadInItsEpoch := func(last *pb.Testimony) bool { return had(last) && epoch == last.Epoch }
 		switch {
 		case pardon.Epoch <= epoch:
-		case pardon.IsUnmarked:
+		case pardon.IsUnmarked && !slices.ContainsFunc(pardon.LastSteps, hadInItsEpoch):
 			found = unmarked
 		case !slices.ContainsFunc(pardon.LastSteps, had):
 			return givenUp
