@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)
 - [A new leader forgets who shared a leaver's answer](a-new-leader-forgets-a-precedents-heir.md)
 - [Steps from before a force by 0.3.0 did not come back](steps-before-an-older-force-do-not-come-back.md)
 - [A variable that forces acts again on an image from before its use](a-force-variable-acts-again-on-an-earlier-image.md)

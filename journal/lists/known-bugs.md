@@ -125,6 +125,7 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
+| [A rewind that only a late witness has is lost](../bugs/a-rewind-that-comes-back-late-is-lost.md) | `TestARewindThatOnlyALateWitnessHasComesBack` |
 | [Steps from before a force by 0.3.0 did not come back](../bugs/steps-before-an-older-force-do-not-come-back.md) | `TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm` |
 | [A variable that forces acts again on an image from before its use](../bugs/a-force-variable-acts-again-on-an-earlier-image.md) | `TestAWordThatWasUsedDoesNotActOnAnEarlierImage` |
 | [A late witness displaces newer checkpoints and editions](../bugs/a-late-witness-displaces-newer-checkpoints.md) | `TestALateWitnessLeavesTheCheckpointsThatWereMadeSince` |

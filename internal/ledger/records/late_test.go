@@ -109,7 +109,7 @@ func TestReceiptsThatComeBackLateEarnCredit(t *testing.T) {
 
 // A rewind is stored as a step's receipt, and this world's receipts stand for any.
 func TestARewindThatOnlyALateWitnessHasComesBack(t *testing.T) {
-	testkit.KnownBug(t, "a-late-witnesss-rewind-is-lost", "decided twice")
+	testkit.KnownBug(t, "a-rewind-that-comes-back-late-is-lost", "decided twice")
 	w, old := begun()
 	w.step()
 	late := *w.witnesses[0]
