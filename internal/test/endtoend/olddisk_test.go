@@ -664,9 +664,13 @@ func threeAfterAStep(t *testing.T) (s *swarm, three []ledger.Config, stopTwo, st
 func TestACoordinatorThatHasRunOnCallsTheRollWithTwoThatHaveRebooted(t *testing.T) {
 	s, three, stopTwo, _ := threeAfterAStep(t)
 	stopTwo()
-	testkit.Eventually(t, "no conductor", func() bool {
+	ledAt := time.Now()
+	testkit.Eventually(t, "no conductor", func() bool { // the last to stop may have just handed it the lead, which shows a moment later
 		var status coordinator.Status
-		return local.GetJSON(s.ctx, filepath.Join(three[2].Dir, coordinator.SocketName), "/status", &status) == nil && !status.Leading
+		if local.GetJSON(s.ctx, filepath.Join(three[2].Dir, coordinator.SocketName), "/status", &status) != nil || status.Leading {
+			ledAt = time.Now()
+		}
+		return time.Since(ledAt) > time.Second
 	})
 	s.stopAll(s.volunteers)
 	three[0].MemoryDir, three[1].MemoryDir = t.TempDir(), t.TempDir()

@@ -1,4 +1,4 @@
-# Two tests were wrong on a busy machine
+# Tests that were wrong on a busy machine
 
 **Fixed.** FLAKY
 
@@ -8,3 +8,7 @@
 
 **`test_reading_the_steps_amid_an_update_loads_nothing`** took 220 s of its 300 even on an idle machine, and ran out of time here. Its hook had an `assert`, through which [the search for a hook's state](../602-a-users-round.md) reached all of pytest, twice in each update. The same assertion now follows the steps.
 A user's hook that names a large library, which the search does not know, would be as slow. That is not mended.
+
+**`TestAPeerThatLeavesInMidStepContributesWhatItHas`** hung. Its starved leaver had yielded all its microbatches before the pass for which the test waited without a bound. That wait now ends with a message.
+
+**`TestACoordinatorThatHasRunOnCallsTheRollWithTwoThatHaveRebooted`** saw no conductor in the moment before the third coordinator began the term that it had been handed. That one then led throughout, and rightly seated a peer. The set-up now wants a second without a conductor.
