@@ -93,7 +93,7 @@ func (s *stage) assess(now time.Time) bool {
 		return false
 	}
 	if why := s.whyTainted(); why != "" {
-		if s.tally.Settled { // the receipt must say which state is right
+		if s.tally.Settled && !s.hasRevoked { // the receipt must say which state is right, and who was revoked
 			s.abort(now, why)
 		}
 		return false

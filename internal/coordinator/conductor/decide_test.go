@@ -77,6 +77,19 @@ func TestNoStepCountsTheMicrobatchesOfARevokedWorker(t *testing.T) {
 	}
 }
 
+func TestAnAbortNamesAWorkerThatWasRevokedSinceTheLastTick(t *testing.T) {
+	s := newPipelineScript(t, 5)
+	s.awaitOtherStage(s.keptBy(0, 1, 2))
+	s.Revoke(5)
+	s.reconsider(s.now)
+	s.Hear(s.now, Arrival{ID: 1, Report: s.peers[0].report(s.now, s.holding(0))})
+	s.stages[0].decide(s.now) // as after any report that may complete a result
+	s.play(5*time.Second, s.holding)
+	if drops := s.outcome.GetDropped(); len(drops) != 1 || drops[0].Reason != pb.Drop_REASON_REVOKED {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 func TestAMemberThatIsRevokedBetweenTwoTicksDoesNotCount(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.play(time.Second, waiting)
