@@ -99,7 +99,7 @@ One earlier rollback seemed to have no cause: all disks had been wiped 3 s befor
 | [The soak's gauge](800-months-in-an-hour.md) | It was looser. It has its first rule again |
 | The simulator's allowance of 1 s | As strict as it should be. It covers only replicas that were never refused before, and without it 1 run of 190 differs |
 | The unmarked seed 706006308 | **Looser than the truth:** 2 of 400 retakes [still stall](bugs/seeds-with-states-fail.md), beside a liar. It has no mark, as any change would move so rare a retake |
-| [A pipeline's roll call](801-waits-that-end-by-themselves.md) | Weaker, and neither rule is a proof, as a minority can commit. They differ only if all coordinators' disks go back, no production archive exists, and all who saw the later steps are away |
+| [A pipeline's roll call](801-waits-that-end.md) | Weaker, and neither rule is a proof, as a minority can commit. They differ only if all coordinators' disks go back, no production archive exists, and all who saw the later steps are away |
 | `TestAnArchiveThatCannotReplay…` | It was looser. Both symptoms are alive, in 9 and 20 of 400 retakes, and each has a marked test now |
 
 ## After the last fixes

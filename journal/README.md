@@ -376,3 +376,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A stage's needs are one list](1020-a-stages-needs.md)
 - [What must be exact travels exactly](1030-what-must-be-exact.md)
 - [Two seeds of `states --production`](1070-two-production-seeds.md)
+- [Where protocol 11 stands](1090-where-protocol-11-stands.md)

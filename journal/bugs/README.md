@@ -5,6 +5,8 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A wrong gradient on right weights counts](a-wrong-gradient-on-right-weights-counts.md)
+- [A command succeeds though no witness has copied it](a-command-succeeds-beside-frozen-witnesses.md)
 - [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)
 - [A new leader forgets who shared a leaver's answer](a-new-leader-forgets-a-precedents-heir.md)
 - [Steps from before a force by 0.3.0 did not come back](steps-before-an-older-force-do-not-come-back.md)
@@ -68,6 +70,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [A late witness's command won over a later one, or lost to none](a-late-witnesss-older-command-wins.md)
+- [Containers passed for two computers](containers-pass-for-computers.md)
 - [A late witness's commands were lost, or needed `--force`](a-late-witnesss-commands-are-lost.md)
 - [`shard` dropped the later streams of an xz or bzip2 file](later-streams-are-dropped.md)
 - [A restored ledger passed for proved](a-restored-ledger-passes-for-proved.md)
@@ -221,6 +225,12 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [A changed copy steered the next step's guess](a-changed-copy-steers-the-next-guess.md)
+- [A model in doubt was exported and published](a-model-in-doubt-is-exported.md)
+- [A probe's made-up gradient counted](a-probes-gradient-counts.md)
+- [A wild gradient counted beside one person's machines](a-wild-gradient-counts-beside-one-persons-machines.md)
+- [One faulty machine outvoted a person's 23 sound ones](one-machine-outvotes-23.md)
+- [The rewind that `status` advised kept faulty steps](the-guards-rewind-keeps-faulty-steps.md)
 - [A kernel that ignores padding passed the probe](a-kernel-that-ignores-padding-passes-the-probe.md)
 - [A mask's empty row blinded the probe](a-masks-empty-row-blinds-the-probe.md)
 - [Under two bits a value, statistics, marks and figures came back as noise](few-bits-spoil-the-extra-values.md)
@@ -700,6 +710,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A raised protocol turned away the only machines with the weights](a-raised-protocol-turns-the-holders-away.md)
+- [An upgraded stage broke its older neighbour](an-upgraded-stage-breaks-its-older-neighbour.md)
 - [A leaver's answer stopped a model that follows the step](a-leavers-answer-stops-a-model-that-follows-the-step.md)
 - [The wait for a second computer had three holes](the-wait-for-a-second-has-three-holes.md)
 - [A backup's last pin made `recover` demand `--force`](a-backups-last-pin-makes-recover-demand-force.md)
@@ -859,6 +871,11 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [`wait_for` counted a peer that had left](a-peer-that-has-left-passes-for-company.md)
+- [No sandboxed volunteer could install below a `pyproject.toml`](a-pyproject-above-a-volunteer-stops-its-install.md)
+- [A gradient for another output misled a machine of several GPUs](other-output-misleads-a-machine-of-several-gpus.md)
+- [An abort did not list the worker whose revocation had caused it](an-abort-does-not-name-the-revoked-worker.md)
+- [A founder got a torn reply, and was not placed](a-founder-is-not-placed.md)
 - [A scrub lengthened a state that had just been fetched](a-scrub-lengthens-a-fetched-state.md)
 - [An absent machine held the protocol's level back, and `status` said nothing](an-absent-machine-holds-the-level-unsaid.md)
 - [A long cut moves peers that have their weights](a-long-cut-moves-peers-that-have-their-weights.md)
@@ -1079,6 +1096,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: tests and scripts
 
+- [Tests that were wrong on a busy machine](tests-that-fail-on-a-busy-machine.md)
+- [Two failures on an overloaded machine](two-failures-under-load-are-not-traced.md)
 - [The lab's judge read a hand-in that the peer had refused](the-judge-reads-a-refused-hand-in.md)
 - [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
 - [A step that a changed replica had spoilt was said to have only weights of 0](a-spoilt-step-is-blamed-on-its-weights-of-0.md)

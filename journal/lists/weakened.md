@@ -52,3 +52,18 @@ A model that wrote none of these changes checked each reason.
 | 8 | The real job has more rounds, aborts, random placement and equal slices. | [Placement and slices are put back](../512-the-bad-volunteers-test.md). The old run avoided aborts by a wrong gradient, and the harm is bounded as before. |
 | 9 | The simulated organiser calls stuck editions off. | **An open stall.** Without that, [4 more of 360 stories stand still](../bugs/seeds-with-editions-that-still-fail.md). `TestNoEditionMustBeCalledOff` is marked, at the old strictness. |
 | 10 | The audit's `is_void` gained an excuse, and `idling` an archive. | **Both are put back.** The old rule had 8 complaints in 1,029 commits of `guests` and `guests-apart`, each of a peer that the plan had moved at that step. Trainers now name their stage, so a `stale` hand-in is again void only if the next rests on something else, and the plan must bear a move out. `sleepless` has the old settings of `idling`, in which [nobody may rest](../bugs/resting-peers-keep-no-copy.md), and passes. |
+
+## Loosened since `3a963ff8`
+
+Models that read the changed tests named these as weaker than before. None is put back yet.
+
+| What | How it is weaker |
+| --- | --- |
+| The oracle of ways back | The suite draws 150 sequences, and first drew 400. |
+| The registrar's test of editions | It lost two cases. |
+| A check of `status` in `5f005a7a`, the simulator's `trainersOf`, and the forger's `claimLastStep` | Each asks less since two computers must bear the weights out. |
+| `awaitOutcome` | It asks again without a bound of its own. |
+| A test of the probe | It sets `WAIT_S` to 0.1. |
+| The promise that a command outlives the disks | It has [an exception](../bugs/a-command-succeeds-beside-frozen-witnesses.md). |
+
+Nobody else has read the changes to the tests of the data under drawn faults.
