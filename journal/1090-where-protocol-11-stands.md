@@ -52,7 +52,8 @@ No new tester has tried the last fixes: the probe's margins, the last three to t
 ## The suite on a crowded machine
 
 Two runs failed while 150 to 400 tasks were ready to run on 32 cores. Six causes were traced and mended, one of them in the product.
-These failures were put down to the load, and **not traced**: joins that timed out in the ledger's tests, `TestAGradientOverTheBound`, the short soak, a tie in the test of drift, and tests of noise, of an uplink and of a way back.
+The ledger's tests failed in a third run too, [for want of cores](bugs/the-ledgers-tests-starve-beside-the-swarms.md).
+These failures were put down to the load, and **not traced**: `TestAGradientOverTheBound`, the short soak, a tie in the test of drift, and tests of noise, of an uplink and of a way back.
 
 ## Noticed, and left
 

@@ -1096,6 +1096,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: tests and scripts
 
+- [The ledger's tests starved beside the swarms](the-ledgers-tests-starve-beside-the-swarms.md)
 - [Tests that were wrong on a busy machine](tests-that-fail-on-a-busy-machine.md)
 - [Two failures on an overloaded machine](two-failures-under-load-are-not-traced.md)
 - [The lab's judge read a hand-in that the peer had refused](the-judge-reads-a-refused-hand-in.md)
