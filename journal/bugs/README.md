@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [With overlap, a frozen trainer can stall a repair](a-frozen-trainer-stalls-a-repair.md)
 - [A wrong gradient on right weights counts](a-wrong-gradient-on-right-weights-counts.md)
 - [A command succeeds though no witness has copied it](a-command-succeeds-beside-frozen-witnesses.md)
 - [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)
