@@ -1,9 +1,6 @@
 package step
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // The conductor's rates may be far off. So the step times a seat that keeps it waiting: one that has work queued while another
 // of its stage is done. Those who only wait for such a seat have nothing queued.
@@ -17,9 +14,6 @@ const (
 	// Both are at least as long as this many of its microbatches should take, unless those that are done could do all its cells sooner.
 	// A trainer that hangs seems ever slower.
 	leastMicrobatches, longestS = 3, 3600
-	// What a worker has shown limits a rate that is so many times as high, by this much less with each step.
-	// Smaller errors are left to the deal's levelling.
-	farOff, forgiveness = 2, 1.3
 )
 
 type pace struct {
@@ -31,36 +25,6 @@ type pace struct {
 // done grows with each cell that a seat counts, and each that it contributes.
 func (s *seat) done() int {
 	return 2*s.owes.CountWithout() - s.left() - s.owes.CountWithout(s.contributed)
-}
-
-// limits has the rates that workers have shown. The next leader finds them anew.
-type limits map[Worker]float64
-
-// apply returns the roster with the rates that are to be believed.
-func (l limits) apply(roster [][]Candidate) [][]Candidate {
-	if len(l) == 0 {
-		return roster
-	}
-	limited := make([][]Candidate, len(roster))
-	for stage := range roster {
-		limited[stage] = slices.Clone(roster[stage])
-		for i, candidate := range roster[stage] {
-			if limit, isLimited := l[candidate.Worker]; isLimited {
-				limited[stage][i].Rate = min(candidate.Rate, limit)
-			}
-		}
-	}
-	return limited
-}
-
-func (l limits) relax() {
-	const noLimit = 1e4 // microbatches a second
-	for worker := range l {
-		l[worker] *= forgiveness
-		if l[worker] > noLimit {
-			delete(l, worker)
-		}
-	}
 }
 
 // watch lets time pass for the seats that keep the oldest step waiting.
