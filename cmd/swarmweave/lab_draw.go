@@ -10,7 +10,7 @@ type labDrawCommand struct {
 	Seed uint64 `required:"" help:"Fixes the swarm. Seeds 1 to 40 are for the final measurement: tune on others."`
 	// Off by default, as a swarm of one stage tests the averaging alone. Turn it on to test placement. There is no gain to
 	// measure (journal/78-placing-by-the-forecast.md).
-	Pipeline bool `help:"Draw a swarm with stages, microbatches and churn."`
+	Pipeline bool `help:"Draw a swarm with 1 to 16 stages, churn, hangs and pauses."`
 }
 
 func (c labDrawCommand) Run() error {

@@ -21,7 +21,11 @@ func (c labFloorCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Printf(`{"peers": %d, "transfer_s": %.3f, "floor_s": %.3f, "pipeline_floor_s": %.3f}`+"\n",
-		len(swarm.Peers), transferS, transferS+swarm.WorstRoundTripS(), swarm.PipelineS(s.Work))
+	limit := ""
+	if s.Work.IsRealJob() {
+		limit = fmt.Sprintf(`, "calm_limit_s": %.3f`, floor.StepS(s, floor.Throughout(swarm.Peers)))
+	}
+	_, err = fmt.Printf(`{"peers": %d, "transfer_s": %.3f, "floor_s": %.3f, "pipeline_floor_s": %.3f%s}`+"\n",
+		len(swarm.Peers), transferS, transferS+swarm.WorstRoundTripS(), swarm.PipelineS(s.Work), limit)
 	return err
 }

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,29 @@ func (r *record) reassign(from, to string, step uint64) {
 	for i, m := range r.receipt(step).Members {
 		if m.Name == from {
 			r.receipt(step).Members[i].Name, r.receipt(step).Members[i].ID = to, idOf(to)
+		}
+	}
+}
+
+// The GPUs set this limit, and the scored steps last from 305 to 805 s.
+func TestTheLimitCountsEachPeerWhileItCouldWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault scenario.Fault
+		lost  float64 // of one of the ten GPUs
+	}{
+		"a hang":     {scenario.Fault{Do: scenario.Freeze, ForS: 100}, 0.2},
+		"a pause":    {scenario.Fault{Do: scenario.Pause, ForS: 250}, 0.5},
+		"a cut":      {scenario.Fault{Do: scenario.Cut, ForS: 50}, 0.1},
+		"a death":    {scenario.Fault{Do: scenario.Kill}, 0.75},
+		"a slowdown": {scenario.Fault{Do: scenario.Slow, Compute: 0.5, ForS: 200}, 0.2},
+		"a detour":   {scenario.Fault{Do: scenario.Reroute, AddMs: 50}, 0},
+	} {
+		r := newLongJob(t)
+		r.Work.ComputeS, c.fault.Round, c.fault.AfterS = 1000, 4, 30
+		r.fire(c.fault, []string{"home-0"})
+		l := r.judge(t).Limit
+		if got, want := float64(l.LimitS/l.CalmLimitS), 10/(10-c.lost); math.Abs(got-want) > 0.002 {
+			t.Errorf("%s makes the limit %v times as long, want %v", name, got, want)
 		}
 	}
 }

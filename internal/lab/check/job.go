@@ -21,6 +21,7 @@ type Job struct {
 	StepS      Spread `json:"step_s"`
 	TokensPerS Figure `json:"tokens_per_s"`
 	Goodput
+	Limit
 }
 
 func (r *run) job(steps []Step) *Job {
@@ -33,7 +34,8 @@ func (r *run) job(steps []Step) *Job {
 		lengths = append(lengths, step.StepS)
 		tokens, totalS = tokens+step.Microbatches*r.Work.MicrobatchTokens, totalS+step.Time.total()
 	}
-	return &Job{StepS: spreadOf(lengths), TokensPerS: Figure(tokens) / totalS, Goodput: r.goodput(steps)}
+	goodput := r.goodput(steps)
+	return &Job{StepS: spreadOf(lengths), TokensPerS: Figure(tokens) / totalS, Goodput: goodput, Limit: r.limit(goodput.MeanStepS)}
 }
 
 func jobLine(j *Job) string {
@@ -41,7 +43,7 @@ func jobLine(j *Job) string {
 		return ""
 	}
 	return fmt.Sprintf("after step %d: step median %s s, p99 %s s, worst %s s; %s tokens a second\n",
-		settlingSteps, j.StepS.Median, j.StepS.P99, j.StepS.Worst, j.TokensPerS) + j.line()
+		settlingSteps, j.StepS.Median, j.StepS.P99, j.StepS.Worst, j.TokensPerS) + j.Goodput.line() + j.Limit.line()
 }
 
 // whySpoilt is empty for a step whose time counts.

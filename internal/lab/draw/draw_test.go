@@ -48,7 +48,9 @@ func TestSwarmsAreValidVariedAndRepeat(t *testing.T) {
 }
 
 func TestPipelinesAreValidAndRepeat(t *testing.T) {
-	for seed := uint64(1000); seed < 1030; seed++ {
+	depths := map[int]bool{}
+	for seed := uint64(1000); seed < 1100; seed++ {
+		depths[Pipeline(seed).Work.Stages] = true
 		text, err := Pipeline(seed).Text()
 		if err != nil {
 			t.Fatal(err)
@@ -56,5 +58,8 @@ func TestPipelinesAreValidAndRepeat(t *testing.T) {
 		if s, err := scenario.Parse(text, ""); err != nil || !reflect.DeepEqual(s, Pipeline(seed)) {
 			t.Fatalf("seed %d does not come back from its file: %v\n%s", seed, err, text)
 		}
+	}
+	if len(depths) != 16 {
+		t.Errorf("only these numbers of stages are drawn: %v", depths)
 	}
 }
