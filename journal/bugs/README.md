@@ -5,7 +5,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
-- [With overlap, a frozen trainer can stall a repair](a-frozen-trainer-stalls-a-repair.md)
 - [A wrong gradient on right weights counts](a-wrong-gradient-on-right-weights-counts.md)
 - [A command succeeds though no witness has copied it](a-command-succeeds-beside-frozen-witnesses.md)
 - [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)
@@ -711,6 +710,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [With overlap, a frozen trainer held a step for a whole deadline](a-frozen-trainer-stalls-a-repair.md)
 - [A raised protocol turned away the only machines with the weights](a-raised-protocol-turns-the-holders-away.md)
 - [An upgraded stage broke its older neighbour](an-upgraded-stage-breaks-its-older-neighbour.md)
 - [A leaver's answer stopped a model that follows the step](a-leavers-answer-stops-a-model-that-follows-the-step.md)

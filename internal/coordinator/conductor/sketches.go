@@ -91,7 +91,7 @@ func (s *seat) mayYetVote() bool {
 	stage, at := s.stage, s.standing().GetTrainer()
 	hadFailed := slices.ContainsFunc(stage.last.GetRepairs(), func(r *pb.Repair) bool { return r.Id == s.id })
 	hasEnded := s.standing().GetFinishing() || s.standing().GetUnattended() && s.handedInFor+1 < stage.step
-	isNear := at != nil && int(at.Stage) == stage.index && at.Step+2 >= stage.step && !hasEnded && !hadFailed
+	isNear := at != nil && int(at.Stage) == stage.index && at.Step+2 >= stage.step && !hasEnded && !hadFailed && !s.stint().HasGone()
 	return isNear && s.isActive() && s.Known() && !s.hasHandedIn() && stage.ballot.Of(s.id) == nil && !stage.isOverdue(stage.tickedAt)
 }
 

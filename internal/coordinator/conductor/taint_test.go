@@ -94,6 +94,18 @@ func TestATrainerThatHasEndedIsNotAwaited(t *testing.T) {
 	}
 }
 
+func TestATrainerThatFreezesAheadOfItsUpdateIsNotAwaited(t *testing.T) {
+	s := newSketchedScript(t)
+	s.peers[2].dead, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{}}
+	s.show(0, 1, 2)
+	frozen := s.peers[1]
+	frozen.idle, frozen.hand = true, &Hand{}
+	frozen.edit = func(r *pb.Report) { r.Work.Asks[0].Serves = false }
+	if s.finishStep(); s.outcome.ElapsedMs > 2000 {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}
+
 func TestWeightsThatChangeAfterTheirStagesVerdictSpoilTheStep(t *testing.T) {
 	s := newPipelineScript(t, 3)
 	for seat := range s.peers {

@@ -79,6 +79,9 @@ func (c *Crew) Hear(id uint64, report *pb.WorkReport) {
 // IsThere reports whether the peer's trainer takes the step's tasks, or waits for its end.
 func (s *Stint) IsThere() bool { return s.serves || s.waits }
 
+// HasGone reports whether the peer's trainer has asked for the step, and has since frozen, ended or given it up.
+func (s *Stint) HasGone() bool { return s.hasAsked && !s.IsThere() }
+
 // Has reports whether there is a stint of some kind.
 func (c *Crew) Has(is func(*Stint) bool) bool {
 	for _, stint := range c.Stints {
