@@ -141,7 +141,7 @@ func (c Client) Trial(ctx context.Context, pass Pass) error {
 
 // Pipeline calls pass for each task of a step, and returns when the step's microbatches are over. A trainer that
 // takes none gives a nil pass. After an error, whatever the passes have summed must be thrown away.
-// With overlap, call it for two steps side by side, each with the State that it is to be computed on.
+// With overlap, call it for up to the Run's Depth steps side by side, each with the State that it is to be computed on.
 func (c Client) Pipeline(ctx context.Context, step uint64, pass Pass) (Tally, error) {
 	reply, err := c.call(ctx, Request{Op: OpPipeline, Step: step, Idle: pass == nil, Repeats: c.Repeats, Contributes: c.Contributes}, pass)
 	if err != nil || reply.Tally == nil {

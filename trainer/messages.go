@@ -201,6 +201,7 @@ const (
 	CodeUnavailable = "unavailable"  // the outcome is not known here yet; ask again
 	CodeGone        = "gone"         // the step is too long ago for its result to be had; do not ask again
 	CodeStale       = "stale"        // the peer has moved to another stage, or that has other first weights; catch up
+	CodeOutdated    = "outdated"     // a newer state came before the first task of a third step; apply its step, and ask again
 	CodeWrongRecipe = "wrong_recipe" // the run has another model, or other settings
 	CodeStopped     = "stopped"      // the organiser has ended the run before this step
 	CodeChanged     = "changed"      // the next step is of another edition; the state is saved, so give the recipe again, or end
@@ -357,8 +358,10 @@ type Run struct {
 	ExtraValues []uint64 `json:"extra_values,omitempty"`
 	// NamesDigests has for each stage the SHA-256 of its tensors' names, sorted and joined by newlines, in hexadecimal.
 	NamesDigests []string `json:"names_digests,omitempty"`
-	// Overlap says that a step is computed on the state of two steps before.
+	// Overlap says that a step may be computed while the one before is open.
 	Overlap bool `json:"overlap,omitempty"`
+	// Depth is the most steps that may be open. A peer of 0.3.0 leaves it out.
+	Depth int `json:"depth,omitempty"`
 	// ByPlace says that the run goes by its place, or will if its first recipe says so.
 	ByPlace bool `json:"by_place,omitempty"`
 	// Trained comes with the answer to a request that has Since, if the run keeps that.

@@ -34,6 +34,7 @@ type labRunCommand struct {
 	StateMB         *float64        `group:"Instead of the scenario's" name:"state-mb" help:"The size of a stage's state. 0: none."`
 	Noise           *float64        `group:"Instead of the scenario's" help:"The most error that a round may have. 0: no limit."`
 	Overlap         *bool           `group:"Instead of the scenario's" help:"A step's microbatches may run while the last step is averaged."`
+	Depth           *int            `group:"Instead of the scenario's" help:"How many steps may then be open: 2 or 3."`
 	ActivationCodec *scenario.Codec `group:"Instead of the scenario's" xor:"activations" placeholder:"float32" help:"Send activation_values uncoded."`
 	ActivationMB    *float64        `group:"Instead of the scenario's" xor:"activations" name:"activation-mb" help:"Send so many plain bytes for a microbatch, in place of activation_values."`
 	Rounds          *int            `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
@@ -61,6 +62,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 	override(&s.Work.StateMB, c.StateMB)
 	override(&s.Work.Noise, c.Noise)
 	override(&s.Work.Overlap, c.Overlap)
+	override(&s.Work.Depth, c.Depth)
 	override(&s.Work.ActivationCodec, c.ActivationCodec)
 	if c.ActivationMB != nil {
 		s.Work.ActivationMB, s.Work.ActivationValues = *c.ActivationMB, 0

@@ -31,6 +31,8 @@ type labSimCommand struct {
 	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
 	// Off by default, as overlap is. Turn it on after a change to the pipeline. Its gain was not measured (journal/159-overlap.md).
 	Ahead bool `help:"Give each training story a pipeline, which in three seeds of four has overlap."`
+	// Off by default, as it would change what each seed tells. Turn it on with --ahead (journal/1140-a-third-open-step.md).
+	Deep bool `help:"Give each pipeline overlap, and trainers that ask for three steps at once."`
 	// Off by default, as it would change what each seed tells. Turn it on after a change to editions or replays. There is no gain
 	// to measure (journal/215-editions.md).
 	Editions bool `help:"Have the organiser of each training story change its code, take that back, and rewind across it."`
@@ -68,6 +70,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		}
 		if c.Ahead {
 			c.Story[i] = c.Story[i].LookingAhead()
+		}
+		if c.Deep {
+			c.Story[i] = c.Story[i].GoingDeep()
 		}
 		if c.Editions {
 			c.Story[i] = c.Story[i].WithEditions()
@@ -135,8 +140,8 @@ func (c labSimCommand) Run(ctx context.Context) error {
 }
 
 func printPipelines(s sim.Summary) {
-	fmt.Printf("%d steps of pipelines committed, %d after a repair; %d further contributions, %d microbatches computed ahead, %d passes repeated\n",
-		s.Steps, s.Repaired, s.Folded, s.Ahead, s.Repeats)
+	fmt.Printf("%d steps of pipelines committed, %d after a repair; %d further contributions, %d microbatches computed ahead, %d of them three steps, %d passes repeated\n",
+		s.Steps, s.Repaired, s.Folded, s.Ahead, s.Deep, s.Repeats)
 	var fences, aborts []string
 	for fault, count := range s.Fences[1:] {
 		fences = append(fences, fmt.Sprintf("%d %s", count, view.Fault(pb.Fault(fault+1))))

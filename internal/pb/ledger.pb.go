@@ -1555,6 +1555,8 @@ type Receipt struct {
 	Proof *Proof `protobuf:"bytes,690,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Of the state on which the step was computed, as most of its hand-ins had it: see package alarm.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// That of the receipt before, if the next step's passes may be on that state.
+	SketchBefore *Sketch `protobuf:"bytes,1140,opt,name=sketch_before,json=sketchBefore,proto3" json:"sketch_before,omitempty"`
 	// Only older releases wrote it, in place of the sketch. It shows that their run has a state.
 	LoneSketch *Sketch `protobuf:"bytes,63,opt,name=lone_sketch,json=loneSketch,proto3" json:"lone_sketch,omitempty"`
 	// The IDs and names of the replicas, if no state had a majority. They all replay.
@@ -1871,6 +1873,13 @@ func (x *Receipt) GetProof() *Proof {
 func (x *Receipt) GetSketch() *Sketch {
 	if x != nil {
 		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Receipt) GetSketchBefore() *Sketch {
+	if x != nil {
+		return x.SketchBefore
 	}
 	return nil
 }
@@ -3737,7 +3746,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\x96\x15\n" +
+	"\f_weight_left\"\xd3\x15\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3780,7 +3789,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x13\n" +
 	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12+\n" +
 	"\x05proof\x18\xb2\x05 \x01(\v2\x14.swarmweave.v1.ProofR\x05proof\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12;\n" +
+	"\rsketch_before\x18\xf4\b \x01(\v2\x15.swarmweave.v1.SketchR\fsketchBefore\x126\n" +
 	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
 	"loneSketch\x12*\n" +
 	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12\x1a\n" +
@@ -4039,47 +4049,48 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	49, // 32: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
 	25, // 33: swarmweave.v1.Receipt.proof:type_name -> swarmweave.v1.Proof
 	50, // 34: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	50, // 35: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 36: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	14, // 37: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	34, // 38: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
-	51, // 39: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	15, // 40: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
-	17, // 41: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	35, // 42: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	22, // 43: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	20, // 44: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	22, // 45: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	20, // 46: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	52, // 47: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	26, // 48: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
-	10, // 49: swarmweave.v1.Testimony.dates:type_name -> swarmweave.v1.Date
-	22, // 50: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	22, // 51: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	22, // 52: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	22, // 53: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	36, // 54: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	22, // 55: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
-	16, // 56: swarmweave.v1.Dossier.last_steps:type_name -> swarmweave.v1.Receipt
-	21, // 57: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	22, // 58: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	26, // 59: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	28, // 60: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
-	29, // 61: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	22, // 62: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
-	26, // 63: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
-	37, // 64: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
-	22, // 65: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
-	22, // 66: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
-	30, // 67: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 68: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	53, // 69: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	21, // 70: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	50, // 35: swarmweave.v1.Receipt.sketch_before:type_name -> swarmweave.v1.Sketch
+	50, // 36: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 37: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	14, // 38: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	34, // 39: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	51, // 40: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	15, // 41: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
+	17, // 42: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	35, // 43: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	22, // 44: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	20, // 45: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	22, // 46: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	20, // 47: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	52, // 48: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	26, // 49: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
+	10, // 50: swarmweave.v1.Testimony.dates:type_name -> swarmweave.v1.Date
+	22, // 51: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	22, // 52: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	22, // 53: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	22, // 54: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	36, // 55: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	22, // 56: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
+	16, // 57: swarmweave.v1.Dossier.last_steps:type_name -> swarmweave.v1.Receipt
+	21, // 58: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	22, // 59: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	26, // 60: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	28, // 61: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	29, // 62: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	22, // 63: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
+	26, // 64: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	37, // 65: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	22, // 66: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	22, // 67: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	30, // 68: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 69: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	53, // 70: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	21, // 71: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -185,7 +185,7 @@ type Membership struct {
 	SketchedSeats []byte `protobuf:"bytes,4,opt,name=sketched_seats,json=sketchedSeats,proto3" json:"sketched_seats,omitempty"`
 	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its plan, stage and step.
 	Camps []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
-	// In a pipeline: those of the open step and, with overlap, of the next.
+	// In a pipeline: those of all steps that may be open.
 	Passages      []*Passage `protobuf:"bytes,450,rep,name=passages,proto3" json:"passages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,7 +261,8 @@ type Passage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  uint64                 `protobuf:"varint,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Step  uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	Ahead bool                   `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// How many steps lie between its base and it. Releases before level 11 have a bool here.
+	Ahead uint32 `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The states on which they were done, each with the first replica to show it.
 	Workings      []*Camp `protobuf:"bytes,4,rep,name=workings,proto3" json:"workings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -312,11 +313,11 @@ func (x *Passage) GetStep() uint64 {
 	return 0
 }
 
-func (x *Passage) GetAhead() bool {
+func (x *Passage) GetAhead() uint32 {
 	if x != nil {
 		return x.Ahead
 	}
-	return false
+	return 0
 }
 
 func (x *Passage) GetWorkings() []*Camp {
@@ -331,8 +332,8 @@ type Camp struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sketch *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	Voters []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
-	// Of a working: it is the state after the step before, though the step is computed ahead.
-	Newer bool `protobuf:"varint,4,opt,name=newer,proto3" json:"newer,omitempty"`
+	// Of a working: by how many steps it is newer than the base. Releases before level 11 have a bool here.
+	Newer uint32 `protobuf:"varint,4,opt,name=newer,proto3" json:"newer,omitempty"`
 	// Only in a record.
 	Places        []*Camp_Place `protobuf:"bytes,1010,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -383,11 +384,11 @@ func (x *Camp) GetVoters() []*Volunteer {
 	return nil
 }
 
-func (x *Camp) GetNewer() bool {
+func (x *Camp) GetNewer() uint32 {
 	if x != nil {
 		return x.Newer
 	}
-	return false
+	return 0
 }
 
 func (x *Camp) GetPlaces() []*Camp_Place {
@@ -478,12 +479,12 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\aPassage\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
-	"\x05ahead\x18\x03 \x01(\bR\x05ahead\x12/\n" +
+	"\x05ahead\x18\x03 \x01(\rR\x05ahead\x12/\n" +
 	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf9\x01\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x14\n" +
-	"\x05newer\x18\x04 \x01(\bR\x05newer\x122\n" +
+	"\x05newer\x18\x04 \x01(\rR\x05newer\x122\n" +
 	"\x06places\x18\xf2\a \x03(\v2\x19.swarmweave.v1.Camp.PlaceR\x06places\x1a@\n" +
 	"\x05Place\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +

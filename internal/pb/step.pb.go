@@ -728,7 +728,9 @@ type Ask struct {
 	// Tells this showing of a sketch from the peer's others, in any life.
 	Showing uint64 `protobuf:"fixed64,6,opt,name=showing,proto3" json:"showing,omitempty"`
 	// It must give its sum up if a neighbour needs a pass again.
-	CannotRepeat  bool `protobuf:"varint,8,opt,name=cannot_repeat,json=cannotRepeat,proto3" json:"cannot_repeat,omitempty"`
+	CannotRepeat bool `protobuf:"varint,8,opt,name=cannot_repeat,json=cannotRepeat,proto3" json:"cannot_repeat,omitempty"`
+	// The peer has ended it before its first task, so that the trainer asks again on a newer state.
+	Outdated      bool `protobuf:"varint,1140,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *Ask) GetShowing() uint64 {
 func (x *Ask) GetCannotRepeat() bool {
 	if x != nil {
 		return x.CannotRepeat
+	}
+	return false
+}
+
+func (x *Ask) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
 	}
 	return false
 }
@@ -2103,7 +2112,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\bseal_key\x18\b \x01(\fR\asealKey\x12\x18\n" +
 	"\aleaving\x18\t \x01(\bR\aleaving\x12\x1b\n" +
 	"\toverdue_s\x18\n" +
-	" \x01(\x02R\boverdueS\"\xed\x01\n" +
+	" \x01(\x02R\boverdueS\"\x8a\x02\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\x04base\x18\x02 \x01(\x04H\x00R\x04base\x88\x01\x01\x12\x14\n" +
@@ -2112,7 +2121,8 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x05waits\x18\a \x01(\bR\x05waits\x12-\n" +
 	"\x06sketch\x18\x05 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\ashowing\x18\x06 \x01(\x06R\ashowing\x12#\n" +
-	"\rcannot_repeat\x18\b \x01(\bR\fcannotRepeatB\a\n" +
+	"\rcannot_repeat\x18\b \x01(\bR\fcannotRepeat\x12\x1b\n" +
+	"\boutdated\x18\xf4\b \x01(\bR\boutdatedB\a\n" +
 	"\x05_base\"|\n" +
 	"\fContribution\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
@@ -117,7 +118,7 @@ func checkRequest(r trainer.Request) error {
 			return errors.New("a save must say which state it is")
 		}
 	case trainer.OpAverage, trainer.OpContribute, trainer.OpPipeline, trainer.OpResult:
-		isAhead := r.Op == trainer.OpPipeline && r.State != nil && r.State.Step+2 == r.Step
+		isAhead := r.Op == trainer.OpPipeline && r.State != nil && r.State.Step < r.Step && r.Step-r.State.Step <= step.MostDepth
 		if r.Op != trainer.OpResult && r.State != nil && r.State.Step+1 != r.Step && !isAhead {
 			return fmt.Errorf("step %d cannot be computed on the state after step %d: catch up first", r.Step, r.State.Step)
 		}

@@ -155,7 +155,7 @@ func (c *call) do(action core.Action, changed <-chan struct{}) error {
 func (c *call) wait(changed <-chan struct{}) error {
 	var tasks <-chan struct{}
 	if c.bench != nil {
-		tasks = c.taskBells[c.Step%2]
+		tasks = c.taskBell(c.Step)
 	}
 	select {
 	case <-c.ctx.Done():

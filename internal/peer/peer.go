@@ -27,6 +27,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer/core"
 	"github.com/commonweal/swarmweave/internal/release"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/parcelstore"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
@@ -99,8 +100,8 @@ type Peer struct {
 	working     context.Context // ends all that is running
 
 	pumpBell, jobBell, reportBell, clockBell, movedBell chan struct{}
-	taskBells                                           [2]chan struct{} // wake the trainer's calls, by the parity of their steps
-	unfit                                               chan error       // why the peer cannot take part in this run
+	taskBells                                           [step.MostDepth]chan struct{} // wake the trainer's calls, one for each open step
+	unfit                                               chan error                    // why the peer cannot take part in this run
 	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.
 	traced chan struct{}
 
@@ -158,7 +159,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	bell := func() chan struct{} { return make(chan struct{}, 1) }
 	p := &Peer{
 		config: config, log: config.Log, credentials: credentials, port: port, results: results,
-		pumpBell: bell(), jobBell: bell(), reportBell: bell(), clockBell: bell(), movedBell: bell(), taskBells: [...]chan struct{}{bell(), bell()},
+		pumpBell: bell(), jobBell: bell(), reportBell: bell(), clockBell: bell(), movedBell: bell(), taskBells: [...]chan struct{}{bell(), bell(), bell()},
 		changed: make(chan struct{}), unfit: make(chan error, 1),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, inputs: map[uint64][]*os.File{},
 	}

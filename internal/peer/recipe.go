@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer/core"
@@ -51,6 +52,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
 		Protocol: int(reply.Protocol), ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number,
 		Changed: reply.Changed, Earlier: reply.Earlier, EditionName: edition.Name(), ByPlace: reply.ByPlace, Trained: view.Trained(reply.Intake),
+		Depth: controls.Depth(reply.Overlap, int(reply.Protocol)),
 	}}, nil
 }
 

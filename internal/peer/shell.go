@@ -40,8 +40,9 @@ func (p shell) Wake(signal core.Signal) {
 	case core.CallsDue:
 		p.announce()
 	case core.TasksDue:
-		ring(p.taskBells[0])
-		ring(p.taskBells[1])
+		for _, tasks := range p.taskBells {
+			ring(tasks)
+		}
 	case core.StationDue:
 		ring(p.clockBell)
 	}

@@ -165,9 +165,11 @@ func (w *workbench) collect(ctx context.Context) {
 			w.outputBytes += uint64(len(a.Output))
 			w.flow.Answer(now, a.Answer)
 		})
-		ring(w.taskBells[w.Step%2])
+		ring(w.taskBell(w.Step))
 		if a.err != nil {
 			return
 		}
 	}
 }
+
+func (p *Peer) taskBell(step uint64) chan struct{} { return p.taskBells[step%uint64(len(p.taskBells))] }

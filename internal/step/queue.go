@@ -224,7 +224,7 @@ func (q *Queue) Tick(now time.Time, world World) {
 			entry.Records = append(entry.Records, r)
 		}
 	}
-	if open < q.config.Depth {
+	if q.hasRoom(open, world) {
 		entry.Records = append(entry.Records, q.opening(world, decided+uint64(open)+1, decided, entry.Number)...)
 	}
 	if len(entry.Records) > 0 {

@@ -89,6 +89,8 @@ func (c *Conductor) conclude(now time.Time, r step.Record) []*pb.Receipt {
 		}
 		if r.Abort != nil {
 			receipt.Cause = string(r.Abort.Cause)
+		} else {
+			receipt.SketchBefore = c.stages[stage].sketchBefore()
 		}
 	}
 	outcome.Join(receipts, each(c.stages, func(s *stage) *pb.Receipt { return s.last }))

@@ -16,9 +16,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/step/message"
 )
 
-// With overlap, a step is computed ahead: on the state of two steps before, so that its microbatches can run while the step
-// before is open. An edition's first step is not, as its trainers have loaded only the last state, nor is one that follows an abort.
-// So the ledger alone says on which state a step is computed, and an abort, for whatever cause, voids all that was done for the next.
+// With overlap, a step may be computed ahead: on a state as many steps before it as may be open. But no state will do that is from
+// before its edition, as trainers have loaded only the last, or from before an abort.
+// So the ledger alone says which states a step takes, and an abort, for whatever cause, voids all that was done for later steps.
 
 // A trainer that is later than half of its stage by this, and by a quarter of the step, loses its microbatches.
 const leastGrace = 2 * time.Second
@@ -61,15 +61,7 @@ func (c *Conductor) turnPassages(now time.Time) {
 	if !c.isPipelined() || s.plan == nil {
 		return
 	}
-	overlaps := c.settings.Pipeline.Overlap
-	keys := []step.Key{{Step: s.step, Plan: s.plan.Version, Base: s.step - 1}}
-	if overlaps && s.last != nil && s.last.Aborted == "" && proto.Equal(s.last.Edition, s.edition()) {
-		keys[0].Base--
-	}
-	if overlaps {
-		keys = append(keys, step.Key{Step: s.step + 1, Plan: c.plans.For(0, s.step+1).Version, Base: s.step - 1})
-	}
-	c.passages = each(keys, func(key step.Key) *passage {
+	c.passages = each(s.keys(), func(key step.Key) *passage {
 		p := c.passageOf(key)
 		if p == nil {
 			p = c.newPassage(key)
@@ -84,6 +76,27 @@ func (c *Conductor) turnPassages(now time.Time) {
 			work.Doom(step.Abort{Cause: step.Cancelled, Detail: "the run's recipe or its history was replaced while the step was open"})
 		}
 	}
+}
+
+func (s *stage) depth() uint64 {
+	return uint64(controls.Depth(s.overlaps(), controls.Level(s.plan.GetControls())))
+}
+
+// keys are those of the stage's step, and of all that may be open beside it.
+func (s *stage) keys() []step.Key {
+	earliest, depth := s.step-1, s.depth()
+	if s.last != nil && s.last.Aborted == "" && proto.Equal(s.last.Edition, s.edition()) {
+		if earliest--; s.last.Key != nil { // the first releases stored none
+			earliest = s.last.Key.Base
+		}
+	}
+	keys := make([]step.Key, depth)
+	for i := range keys {
+		number := s.step + uint64(i)
+		keys[i] = step.Key{Step: number, Plan: s.plans.For(0, number).Version, Base: max(earliest+depth, number) - depth}
+	}
+	keys[0].Plan = s.plan.Version
+	return keys
 }
 
 // passageOf takes a key with any entry, and may return nil.
@@ -157,7 +170,7 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 	deadline := controls.Deadline(c.settings, p.plan)
 	grace := min(max(leastGrace, seconds(p.roster.TakesS(c.shapeOf(p).Microbatches)/4)), max(leastGrace, deadline/2))
 	p.roster = crew.Muster(now, p.crews, peers, crew.Terms{
-		Pipeline: c.pipelineOf(p), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (oldest.work != nil && oldest.work.IsComplete()),
+		Pipeline: c.pipelineOf(p), Stages: len(c.stages), IsOldest: p == oldest && p.work != nil, IsNeeded: p == oldest || (p == c.passages[1] && oldest.work != nil && oldest.work.IsComplete()),
 		Grace: grace, LongestGrace: max(grace, deadline/2), Mixes: slices.ContainsFunc(c.stages, func(s *stage) bool { return guard.Quarrels(guard.Of(s.last)) != nil }),
 	})
 	for stage, candidates := range p.roster.Stages {
@@ -166,7 +179,7 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 		}
 	}
 	p.askedAt = cmp.Or(p.askedAt, now)
-	if !c.isAskedFor(now, p) {
+	if !c.isAskedFor(now, p, p.key.Base) {
 		p.askedAt = time.Time{}
 	}
 }
@@ -204,10 +217,12 @@ func (c *commons) linkOf(v *volunteer) float64 {
 	return min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely)
 }
 
-// isAskedFor reports whether a trainer is there for a step, by the word of a peer that is.
-func (c *commons) isAskedFor(now time.Time, p *passage) bool {
+// isAskedFor reports whether a trainer that has applied some step is there for a later one, by the word of a peer that is.
+func (c *commons) isAskedFor(now time.Time, p *passage, applied uint64) bool {
 	return slices.ContainsFunc(p.crews, func(own *crew.Crew) bool {
-		return slices.ContainsFunc(own.IDs, func(id uint64) bool { return own.Stints[id].IsThere() && c.volunteers[id].silence(now) == nil })
+		return slices.ContainsFunc(own.IDs, func(id uint64) bool {
+			return own.Stints[id].IsThereAfter(applied) && c.volunteers[id].silence(now) == nil
+		})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/placement"
 	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/step/message"
@@ -21,7 +22,7 @@ import (
 // piping is the conductor's part in a run with microbatches.
 type piping struct {
 	queue    *step.Queue
-	passages []*passage // the stages' own step and, with overlap, the next
+	passages []*passage // the stages' own step, and those that may be open beside it
 	// writing is the proposal that is on its way to the ledger, or nil.
 	writing *step.Entry
 	orders
@@ -44,10 +45,7 @@ func (c *commons) isPipelined() bool { return c.settings.Pipeline.GetMicrobatche
 
 // openQueue takes the entries that the ledger has kept.
 func (c *Conductor) openQueue(entries []*pb.Entry) {
-	config, first := step.Config{Depth: 1, Forgo: float64(c.settings.Pipeline.GetForgo())}, uint64(1)
-	if c.settings.Pipeline.GetOverlap() {
-		config.Depth = 2
-	}
+	config, first := step.Config{Depth: step.MostDepth, Forgo: float64(c.settings.Pipeline.GetForgo())}, uint64(1) // the passages may be fewer
 	if len(entries) > 0 {
 		first = entries[0].Number
 	}
@@ -124,9 +122,10 @@ func (c *Conductor) Entered(now time.Time, write *Write) {
 type world struct{ *Conductor }
 
 // Plan lets a step open once every stage has a trainer for it. Until then a new plan or a pause can still hold for it, and no data is skipped.
+// A third needs most trainers, or it would only wait for the others.
 func (w world) Plan(number, _ uint64) (step.Key, step.Shape, bool) {
 	i := slices.IndexFunc(w.passages, func(p *passage) bool { return p.key.Step == number })
-	if i < 0 {
+	if i < 0 || (i > 1 && slices.ContainsFunc(w.passages[i].crews, (*crew.Crew).LacksMost)) {
 		return step.Key{}, step.Shape{}, false
 	}
 	p := w.passages[i]
@@ -165,8 +164,8 @@ func (w world) Round(key step.Key, stage int) step.Round {
 // IsAwaited is false of a step that was begun ahead, until some trainer shows that the one before was not its last.
 func (w world) IsAwaited(step.Key) bool {
 	p, hasStayed := w.oldest(), w.tickedAt.Sub(w.stages[0].openedAt) > w.stages[0].deadline
-	isAsked := func(p *passage) bool { return !p.askedAt.IsZero() }
-	return !p.isAhead() || p.work.IsComplete() || (isAsked(p) && hasStayed) || slices.ContainsFunc(w.passages[1:], isAsked) || w.stages[0].holdsEditionUp()
+	goesOn := func(later *passage) bool { return w.isAskedFor(w.tickedAt, later, p.key.Step-1) }
+	return !p.isAhead() || p.work.IsComplete() || (!p.askedAt.IsZero() && hasStayed) || slices.ContainsFunc(w.passages[1:], goesOn) || w.stages[0].holdsEditionUp()
 }
 
 // isPiping reports whether the stage's step is open, or about to be.

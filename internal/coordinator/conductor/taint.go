@@ -6,7 +6,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
+	"github.com/commonweal/swarmweave/internal/step"
 )
 
 // warrant.Weigh says on which weights a step may rest. This file shows it the replicas, and keeps those from work that it would object to.
@@ -16,8 +18,12 @@ func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
 	if shown.Sketch == nil || s.last.GetSketch() == nil {
 		return alarm.BorneOut
 	}
-	if shown.After+1 < s.step { // the last step's hand-ins have shown that state
-		if drift.Between(shown.Sketch, s.last.Sketch).Diverged() {
+	if shown.After+1 < s.step { // an earlier step's hand-ins have shown that state
+		won := s.last.Sketch
+		if shown.After+2 < s.step {
+			won = s.last.SketchBefore
+		}
+		if won != nil && drift.Between(shown.Sketch, won).Diverged() {
 			return alarm.Outvoted
 		}
 		return alarm.BorneOut
@@ -31,9 +37,17 @@ func (s *stage) findingOn(id uint64, shown crew.State) alarm.Finding {
 	return alarm.Alone
 }
 
+// sketchBefore is what a commit must pass on, so that any leader can judge the next step's passes on the earliest state.
+func (s *stage) sketchBefore() *pb.Sketch {
+	if s.depth() < step.MostDepth || !s.oldest().isAhead() {
+		return nil
+	}
+	return s.last.GetSketch()
+}
+
 // weights are as of the last count, and list no replicas.
 func (s *stage) weights() warrant.Weights {
-	return warrant.Weights{Tally: s.tally, Before: s.last.GetSketch(), LacksSecond: s.isProduction() && !s.isSeconded()}
+	return warrant.Weights{Tally: s.tally, Before: s.last.GetSketch(), Earlier: s.last.GetSketchBefore(), LacksSecond: s.isProduction() && !s.isSeconded()}
 }
 
 // allWeights go by the very latest votes.
@@ -49,7 +63,8 @@ func (s *seat) replica() warrant.Replica {
 	return warrant.Replica{
 		ID: s.id, Name: s.name, Vote: s.stage.ballot.Of(s.id), Counts: s.isMember() && s.Weight() > 0, IsUnsketched: s.withholdsSketch(),
 		Passes: warrant.Passes{
-			OnLatest: stint.UsedAfter(latest), OnBefore: stint.UsedAfter(latest - 1), AreRevoked: s.revoked && stint.HasWorked,
+			OnLatest: stint.UsedAfter(latest), OnBefore: stint.UsedAfter(latest - 1), OnEarlier: stint.UsedAfter(latest - 2),
+			AreRevoked:  s.revoked && stint.HasWorked,
 			MayBeOnVote: slices.ContainsFunc(s.stage.crews(), func(c *crew.Crew) bool { return c.MayHaveUsed(s.id, latest) }),
 			AreUnshown:  stint.NeverShowed() && s.sketch() == nil && !s.isExpected(),
 		},

@@ -11,9 +11,9 @@ import (
 
 // Weights are what a stage's replicas have shown of the states behind a step.
 type Weights struct {
-	// Tally is of the state after the last step. Before is the sketch that won in that step, or nil.
-	Tally  alarm.Tally
-	Before *pb.Sketch
+	// Tally is of the state after the last step. Before is the sketch that won in that step, and Earlier in the one before. They may be nil.
+	Tally           alarm.Tally
+	Before, Earlier *pb.Sketch
 	// LacksSecond says that the run is in production, and that the winners share one computer.
 	LacksSecond bool
 	Replicas    []Replica
@@ -32,8 +32,8 @@ type Replica struct {
 // Passes are those that a pipeline's worker may have run. Their outputs are in other stages' sums, whatever has become of its own,
 // and even if it has only repeated them for a repair.
 type Passes struct {
-	// OnLatest and OnBefore are the states on which it was cleared to run them: that after the last step and, with overlap, the one before.
-	OnLatest, OnBefore []*pb.Sketch
+	// These are the states on which it was cleared to run them: that after the last step and, with overlap, the two before.
+	OnLatest, OnBefore, OnEarlier []*pb.Sketch
 	// MayBeOnVote says that some may have been on the state with which it votes, whichever that is.
 	MayBeOnVote bool
 	// AreUnshown says that it has shown no state, and will not.
@@ -87,10 +87,11 @@ func (w Weights) IsOutvoted(r Replica) bool {
 // HasStrayed reports whether a replica was cleared on a state that has not won. A winner's own may be at the edge of its camp's tolerance.
 func (w Weights) HasStrayed(r Replica) bool {
 	isOld := func(used *pb.Sketch) bool { return differ(used, w.Before) }
+	isOlder := func(used *pb.Sketch) bool { return differ(used, w.Earlier) }
 	isNew := func(used *pb.Sketch) bool {
 		return differ(used, w.Tally.Winner.GetSketch()) && (!alarm.Has(w.Tally.Winner, r.ID) || differ(used, r.Vote))
 	}
-	return slices.ContainsFunc(r.Passes.OnBefore, isOld) || slices.ContainsFunc(r.Passes.OnLatest, isNew)
+	return slices.ContainsFunc(r.Passes.OnEarlier, isOlder) || slices.ContainsFunc(r.Passes.OnBefore, isOld) || slices.ContainsFunc(r.Passes.OnLatest, isNew)
 }
 
 func differ(a, b *pb.Sketch) bool { return a != nil && b != nil && drift.Between(a, b).Diverged() }

@@ -13,7 +13,7 @@ func sketchOf(value float32) *pb.Sketch {
 
 func TestOnWhichWeightsAStepMayRest(t *testing.T) {
 	const commits, waits, aborts = "commits", "waits", "aborts"
-	before, right, wrong := sketchOf(1), sketchOf(2), sketchOf(3)
+	earlier, before, right, wrong := sketchOf(4), sketchOf(1), sketchOf(2), sketchOf(3)
 	on := func(sketch *pb.Sketch) []*pb.Sketch { return []*pb.Sketch{sketch} }
 	for name, c := range map[string]struct {
 		third  Replica
@@ -26,6 +26,8 @@ func TestOnWhichWeightsAStepMayRest(t *testing.T) {
 		"it was cleared on other weights, and died":   {third: Replica{Passes: Passes{OnLatest: on(wrong)}}, want: aborts},
 		"it was cleared on the right ones, and died":  {third: Replica{Passes: Passes{OnLatest: on(right), OnBefore: on(before)}}, want: commits},
 		"the state behind its guess was wrong":        {third: Replica{Passes: Passes{OnBefore: on(wrong)}}, want: aborts},
+		"the state behind its third step was wrong":   {third: Replica{Passes: Passes{OnEarlier: on(before)}}, want: aborts},
+		"that was right":                              {third: Replica{Passes: Passes{OnEarlier: on(earlier)}}, want: commits},
 		"it has run passes, and shown nothing":        {third: Replica{Passes: Passes{AreUnshown: true}}, want: aborts},
 		"it has run passes, and is revoked":           {third: Replica{Passes: Passes{AreRevoked: true}}, want: aborts},
 		"the winners share a computer, in production": {change: func(w *Weights) { w.LacksSecond = true }, want: waits},
@@ -35,7 +37,7 @@ func TestOnWhichWeightsAStepMayRest(t *testing.T) {
 	} {
 		winner := &pb.Camp{Sketch: right, Voters: []*pb.Volunteer{{Id: 1}, {Id: 2}}}
 		c.third.ID = 3
-		w := Weights{Tally: alarm.Tally{Settled: true, Camps: []*pb.Camp{winner}, Winner: winner}, Before: before, Replicas: []Replica{c.third}}
+		w := Weights{Tally: alarm.Tally{Settled: true, Camps: []*pb.Camp{winner}, Winner: winner}, Before: before, Earlier: earlier, Replicas: []Replica{c.third}}
 		if c.change != nil {
 			c.change(&w)
 		}

@@ -56,7 +56,7 @@ func (r *round) findStart() {
 }
 
 func (r *round) isOfLastTry(passes *history.Passes) bool {
-	return (passes.Base == nil || *passes.Base == r.base()) && (r.receipt == nil || slices.Contains(passes.Plans, r.receipt.Plan))
+	return (passes.Base == nil || *passes.Base >= r.base()) && (r.receipt == nil || slices.Contains(passes.Plans, r.receipt.Plan))
 }
 
 // standing counts the microbatches of the sums that no fault may have made void by some time.
@@ -104,7 +104,7 @@ func (r *round) checkMicrobatches() {
 			r.violate(MixedPlans, "%s is counted under plan %d, with microbatches of plans %v and stages %v",
 				m.Name, r.receipt.Plan, work.Passes.Plans, work.Passes.Stages)
 		}
-		if base := work.Passes.Base; base != nil && *base != r.base() && *base != r.step-1 { // the true weights serve too
+		if base := work.Passes.Base; base != nil && (*base < r.base() || *base >= r.step) {
 			r.violate(WrongMicrobatch, "%s is counted with a gradient of the state after step %d, not %d", m.Name, *base, r.base())
 		}
 		for _, microbatch := range work.Passes.Backward {
@@ -119,12 +119,13 @@ func (r *round) checkMicrobatches() {
 	}
 }
 
-// base is the step after whose state all of the round's gradients must be computed. With overlap it is one step old.
+// base is the earliest step after whose state the round's gradients may be computed. No abort may lie between.
 func (r *round) base() uint64 {
-	if r.Work.Overlap && r.step > 1 && r.round(r.step-1, r.stage).committed() {
-		return r.step - 2
+	base := r.step - 1
+	for base > 0 && r.step-base < r.Work.OpenSteps() && r.round(base, r.stage).committed() {
+		base--
 	}
-	return r.step - 1
+	return base
 }
 
 func (r *round) checkAllOrNone() {

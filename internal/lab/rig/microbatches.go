@@ -49,9 +49,24 @@ type shift struct {
 	worked chan history.Event
 	// sums has the record of each that the peer asks for.
 	sums chan history.Event
+	// newer has the trainee's latest state, for a request that ends as outdated.
+	newer chan footing
 }
 
-// awaitWork takes up the step's request if that was made ahead, and has the next step's run beside it.
+// A footing is the state on which a request is made.
+type footing struct {
+	client     trainer.Client
+	isDiverged bool
+}
+
+func (t *trainee) footing() footing {
+	client := t.client
+	client.State, client.History, client.Sketch, client.Repeats = t.model.at, t.model.history(), t.sketch(), true
+	client.Contributes = t.contributes()
+	return footing{client, t.model.diverged}
+}
+
+// awaitWork takes up the step's request if that was made ahead, and has the next steps' run beside it.
 func (t *trainee) awaitWork(step uint64) history.Event {
 	t.beginWork(step)
 	t.workAhead(step + 1)
@@ -59,60 +74,81 @@ func (t *trainee) awaitWork(step uint64) history.Event {
 	return <-t.shifts[step].worked
 }
 
-// workAhead asks for a step on the state of two steps before, if the run has overlap.
-func (t *trainee) workAhead(step uint64) {
+// workAhead asks for the steps from the second that is undecided on, as far as the scenario's depth goes.
+func (t *trainee) workAhead(second uint64) {
 	work := t.rig.Scenario.Work
-	if work.Overlap && step <= uint64(work.Rounds) && (t.model.at == nil || t.model.at.Step+2 == step) {
+	if t.model.at != nil && t.model.at.Step+2 != second {
+		return
+	}
+	for step := second; step < second-1+work.OpenSteps() && step <= uint64(work.Rounds); step++ {
 		t.beginWork(step)
 	}
 }
 
 // beginWork makes a step's request, unless that is open, and records it when it ends.
 func (t *trainee) beginWork(step uint64) {
-	if t.shifts[step] != nil {
+	if s := t.shifts[step]; s != nil {
+		select {
+		case <-s.newer:
+		default:
+		}
+		s.newer <- t.footing()
 		return
 	}
-	t.dropWork(func(other uint64) bool { return other+1 < step })
+	t.dropWork(func(other uint64) bool { return other+t.rig.Scenario.Work.OpenSteps() <= step })
 	ctx, cancel := context.WithCancel(t.ctx)
-	s := &shift{cancel: cancel, worked: make(chan history.Event, 1), sums: make(chan history.Event, 1)}
+	s := &shift{cancel: cancel, worked: make(chan history.Event, 1), sums: make(chan history.Event, 1), newer: make(chan footing, 1)}
 	t.shifts[step] = s
+	on := t.footing()
+	t.errands.Go(func() {
+		defer cancel()
+		event := t.work(ctx, step, on, s.sums)
+		for event.Code == trainer.CodeOutdated && ctx.Err() == nil {
+			select {
+			case on = <-s.newer:
+				event = t.work(ctx, step, on, s.sums)
+			case <-ctx.Done():
+			}
+		}
+		if event.Code != trainer.CodeOutdated {
+			t.rig.tell(event)
+		}
+		s.worked <- event
+	})
+}
+
+// work does one request's tasks, and returns its record.
+func (t *trainee) work(ctx context.Context, step uint64, on footing, sums chan<- history.Event) history.Event {
+	client := on.client
 	stage := &stageModel{trainee: t, request: ctx, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}, draws: map[uint64]draws{}}
-	client := t.client
-	client.State, client.History, client.Sketch, client.Repeats = t.model.at, t.model.history(), t.sketch(), true
 	if client.State != nil {
 		stage.Base = &client.State.Step
 	}
-	isDiverged := t.model.diverged
 	record := func(tally trainer.Tally) history.Event {
 		passes := stage.Passes
 		stage.Passes = history.Passes{Base: passes.Base}
 		return history.Event{
 			Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &passes,
-			Microbatches: tally.Finished, Early: tally.Early || client.Contributes, Diverged: isDiverged,
+			Microbatches: tally.Finished, Early: tally.Early || client.Contributes, Diverged: on.isDiverged,
 		}
 	}
-	client.Contributes = t.contributes()
 	client.OnEvent = func(reply trainer.Reply) {
 		if reply.Event == trainer.EventContribute {
 			sum := record(*reply.Tally)
 			sum.Serial = reply.Serial
 			t.rig.tell(sum)
 			select {
-			case s.sums <- sum:
+			case sums <- sum:
 			case <-ctx.Done():
 			}
 		}
 	}
-	t.errands.Go(func() {
-		defer cancel()
-		tally, err := client.Pipeline(ctx, step, t.unlessIdle(stage.pass))
-		t.device.dropGraphs(step)
-		stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
-		event := record(tally)
-		event.Code, event.Message = codeOf(err)
-		t.rig.tell(event)
-		s.worked <- event
-	})
+	tally, err := client.Pipeline(ctx, step, t.unlessIdle(stage.pass))
+	t.device.dropGraphs(step)
+	stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
+	event := record(tally)
+	event.Code, event.Message = codeOf(err)
+	return event
 }
 
 // dropWork gives some steps' requests up, with their gradients.

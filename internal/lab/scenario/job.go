@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"regexp"
 	"strings"
@@ -85,6 +86,7 @@ func (v *validator) job() {
 	v.require(w.ActivationCodec == "" || w.ActivationCodec == Float32, "work.activation_codec", "must be %s, or left out", Float32)
 	v.require(w.Microbatches > 0 || !w.IsRealJob(), "work.microbatch_tokens", "needs work.microbatches above 0")
 	v.require(w.Microbatches > 0 || !w.Overlap, "work.overlap", "needs work.microbatches above 0")
+	v.require(w.Depth == 0 || w.Overlap && (w.Depth == 2 || w.Depth == 3), "work.depth", "must be 2 or 3, and needs work.overlap")
 	v.require(w.Noise == 0 || w.IsRealJob(), "work.noise", "needs work.microbatch_tokens, as it limits the real job's steps")
 	if a := v.Archive; a != nil {
 		v.site("archive.site", a.Site)
@@ -106,4 +108,13 @@ const ArchiveName = "archive"
 // Host returns the archive as the network sees it.
 func (a Archive) Host() Host {
 	return Host{Name: ArchiveName, Site: a.Site, UpMbit: a.UpMbit, DownMbit: a.DownMbit, Reachable: true}
+}
+
+// OpenSteps is how many a trainer asks for at once.
+func (w Work) OpenSteps() uint64 {
+	const usual = 2 // as with Python's overlap=True
+	if !w.Overlap {
+		return 1
+	}
+	return uint64(cmp.Or(w.Depth, usual))
 }

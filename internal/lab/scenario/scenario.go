@@ -124,6 +124,8 @@ type Work struct {
 	Noise float64 `yaml:"noise,omitempty"`
 	// Overlap lets a step's microbatches run while the last step is averaged.
 	Overlap bool `yaml:"overlap,omitempty"`
+	// Depth is how many steps its trainers then ask for at once. With 0 they do as Python's do.
+	Depth int `yaml:"depth,omitempty"`
 	// UpdateS is how long a trainer of speed 1 does nothing else, on each result.
 	UpdateS float64 `yaml:"update_s,omitempty"`
 	// Graphs is of how many microbatches a trainer keeps the forward pass, or nil for all. It computes the others twice.

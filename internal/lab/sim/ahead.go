@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const lookingAhead = "+ahead"
+const lookingAhead, goingDeep = "+ahead", "+deep"
 
 // LookingAhead is the same training story with a pipeline whose trainers take repeats. In three seeds of four it has overlap.
 // They throw nothing away unless their peer says so, which is the least that the local API allows.
@@ -20,53 +22,93 @@ func (w *world) chooseAhead(seed uint64) {
 	}
 }
 
-// sittingFor takes the one that was begun ahead, if it is of that step.
-func (t *trainer) sittingFor(step uint64, isIdle bool) *sitting {
-	s := t.ahead
-	if s != nil && s.step > step {
-		return &sitting{step: step, base: t.model, isIdle: isIdle}
+// GoingDeep is the same story, but any pipeline has overlap, and its trainers ask for three steps at once. In one seed of three only most do.
+func (s Story) GoingDeep() Story { return s + goingDeep }
+
+// chooseDepths has dice of its own, so that a seed's swarm and faults do not depend on it.
+func (w *world) chooseDepths(seed uint64) {
+	if !w.goesDeep || !w.isPipelined() {
+		return
 	}
-	if t.ahead = nil; s != nil && s.step == step && !isIdle {
-		return s
+	d := dice{rand.New(rand.NewPCG(seed, 1140))}
+	w.settings.Pipeline.Overlap = true
+	for i := range w.scripts {
+		w.scripts[i].asksThird = seed%3 > 0 || d.chance(0.7)
 	}
-	t.giveUp(s)
-	return &sitting{step: step, base: t.model, isIdle: isIdle}
 }
 
+// sittingFor takes the one that was begun ahead for that step, if any.
+func (t *trainer) sittingFor(step uint64, isIdle bool) *sitting {
+	own := &sitting{step: step, base: t.model, isIdle: isIdle}
+	for len(t.ahead) > 0 && t.ahead[0].step <= step {
+		if s := t.ahead[0]; s.step == step && !isIdle {
+			own = s
+		} else {
+			t.giveUp(s)
+		}
+		t.ahead = t.ahead[1:]
+	}
+	return own
+}
+
+// askAhead asks for each later step once in a call.
 func (t *trainer) askAhead(c *call) {
-	if t.peer.w.settings.Pipeline.Overlap && !c.idle && !c.hasAskedAhead && t.ahead == nil {
-		t.ahead, c.hasAskedAhead = &sitting{step: c.step + 1, base: c.model}, true
+	if !t.peer.w.settings.Pipeline.Overlap || c.idle {
+		return
+	}
+	for i := range c.hasAskedAhead {
+		step := c.step + 1 + uint64(i)
+		at, isOpen := slices.BinarySearchFunc(t.ahead, step, func(s *sitting, step uint64) int { return cmp.Compare(s.step, step) })
+		if !isOpen && !c.hasAskedAhead[i] && (i == 0 || t.peer.script().asksThird) {
+			t.ahead, c.hasAskedAhead[i] = slices.Insert(t.ahead, at, &sitting{step: step, base: c.model}), true
+		}
 	}
 }
 
 // workAhead fills the time in which the trainer waits for anything else.
 func (t *trainer) workAhead() {
 	p := t.peer
-	if t.ahead == nil || t.ahead.over || t.busy || p.w.now < p.habits.hungUntil {
-		return
-	}
-	if isVoid := t.serve(t.ahead); isVoid {
-		t.ahead = nil
+	for _, s := range slices.Clone(t.ahead) {
+		if !s.over && !t.busy && p.w.now >= p.habits.hungUntil && t.serve(s) {
+			t.ahead = slices.DeleteFunc(t.ahead, func(other *sitting) bool { return other == s })
+		}
 	}
 }
 
-// checkBase holds that a counted gradient is of the state which the ledger calls for, or with overlap of the one after.
-func (j *judge) checkBase(name string, s *sitting, r *pb.Receipt) {
-	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
-	ahead, base := j.w.settings.Pipeline.GetOverlap() && last != nil && last.Aborted == "" && r.Step != r.Edition.GetFirstStep(), r.Step-1
-	if ahead {
-		j.w.tally.Ahead += len(s.finished)
+// earliestBase is the step after which a state may be, for that of a receipt. No abort lies between, nor an edition's beginning.
+func (j *judge) earliestBase(r *pb.Receipt) uint64 {
+	base, mostBetween := r.Step-1, uint64(0)
+	if j.w.settings.Pipeline.GetOverlap() {
+		if mostBetween = 1; j.w.ledger.planFor(r.Step).GetControls().GetLevel() >= 11 {
+			mostBetween = 2
+		}
+	}
+	for base > 0 && r.Step-1-base < mostBetween && base >= r.Edition.GetFirstStep() && j.w.ledger.receipt(int(r.Stage), base).GetAborted() == "" {
 		base--
 	}
-	isTrue := s.base.at != nil && s.base.at.Step == r.Step-1 // which is as good as a guess
-	if slices.ContainsFunc(s.finished, func(at pass) bool { return at.ahead != ahead }) || (s.base.at != nil && s.base.at.Step != base && !isTrue) {
+	return base
+}
+
+// checkBase holds that a counted gradient is of a state which the ledger allows, and that no receipt has shown that to be wrong.
+func (j *judge) checkBase(name string, s *sitting, r *pb.Receipt) {
+	base, at := j.earliestBase(r), s.base.at
+	if base+1 < r.Step {
+		j.w.tally.Ahead += len(s.finished)
+	}
+	if slices.ContainsFunc(s.finished, func(done pass) bool { return done.base != base }) || (at != nil && (at.Step < base || at.Step >= r.Step)) {
 		j.violate(rightState, "%s is counted in step %d, with a gradient that is not of the state after step %d", name, r.Step, base)
 	}
-	shown := last.GetSketch()
-	if isTrue {
-		shown = r.Sketch
+	if at == nil || base+1 == r.Step {
+		return
 	}
-	if ahead && s.base.at != nil && !j.w.isOpaque && shown != nil && isUnlike(shown, s.base.sketch()) && !j.looksTrue(s.base) {
+	shown := r.Sketch
+	if at.Step+1 < r.Step {
+		shown = j.w.ledger.receipt(int(r.Stage), at.Step+1).GetSketch()
+	}
+	if at.Step+2 < r.Step {
+		j.w.tally.Deep += len(s.finished)
+	}
+	if !j.w.isOpaque && shown != nil && isUnlike(shown, s.base.sketch()) && !j.looksTrue(s.base) {
 		j.violate(onlyAnAlarm, "step %d counts what %s computed on weights that a receipt has shown to be wrong", r.Step, name)
 	}
 }

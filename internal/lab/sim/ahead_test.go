@@ -28,3 +28,10 @@ var plantedAheadBugs = []plantedBug{
 func TestPlantedAheadBugs(t *testing.T) {
 	plantAll(t, plantedAheadBugs, Training.LookingAhead(), "^TestAheadSeeds$")
 }
+
+func TestDeepSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Churn.GoingDeep(), *seeds/20); s.Deep < s.Ahead/4 || s.Takeovers == 0 {
+		t.Errorf("hardly any step was computed three ahead, or no leader was replaced: %+v", s)
+	}
+}

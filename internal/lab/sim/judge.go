@@ -285,7 +285,7 @@ func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 		}
 	}
 	isOwnParcel := f.Kind.IsPipeline() && f.Kind != wire.Note && f.From == p.id // a note is of no one step
-	isAhead := isOwnParcel && f.Step == followed.Step+1 && f.Plan > followed.Plan &&
+	isAhead := isOwnParcel && f.Step > followed.Step && f.Plan > followed.Plan &&
 		(j.w.settings.Pipeline.GetOverlap() || f.Plan == j.w.ledger.planFor(f.Step).Version) // as its tasks may overtake its schedule
 	if (f.Kind <= wire.Result || isOwnParcel) && f.Plan != followed.Plan && !isAhead {
 		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, followed.Plan)

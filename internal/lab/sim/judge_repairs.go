@@ -168,9 +168,14 @@ func (j *judge) isWhole(by *term, key stepKey) bool {
 // isOpen reports whether an entry has opened a step that is not decided.
 func (j *judge) isOpen(step uint64) bool { return j.tries[step] != nil && !j.isVoid(j.tries[step]) }
 
-// isVoid is true of a try that was open when the step before aborted.
+// isVoid is true of a try that was open when an earlier step aborted.
 func (j *judge) isVoid(t *try) bool {
-	return t.key.Base+2 == t.key.Step && j.w.ledger.receipt(0, t.key.Step-1).GetAborted() != ""
+	for step := t.key.Base + 1; step < t.key.Step; step++ {
+		if j.w.ledger.receipt(0, step).GetAborted() != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // visits is how often a microbatch comes to a stage.

@@ -45,11 +45,11 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) dr
 		}
 		want = j.w.cargo(at, at.stage, false, drawn.in)
 	}
-	if s := p.member.Schedule(); at.ahead && at.step == s.Step+1 {
+	if s := p.member.Schedule(); at.base < s.Step && s.Step < at.step {
 		if at.plan < s.Plan {
 			j.violate(plansInOrder, "%s computes ahead under plan %d, having acknowledged plan %d", p.name, at.plan, s.Plan)
 		}
-	} else if at.step == s.Step+1 { // its tasks have overtaken its schedule
+	} else if at.step > s.Step { // its tasks have overtaken its schedule
 		plan := j.w.ledger.planFor(at.step)
 		if stage := at.stage % int(j.w.settings.Stages); at.plan != plan.Version || !slices.Contains(plans.PeersIn(plan, stage), p.id) {
 			j.violate(plansInOrder, "%s computes step %d for stage %d of plan %d, where plan %d does not put it", p.name, at.step, stage, at.plan, plan.Version)

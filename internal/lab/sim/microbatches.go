@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/peer/core"
@@ -15,6 +16,7 @@ type script struct {
 	// Only those ignore a task's repeat, and so must be given none.
 	ignoresRepeats bool
 	hasDropout     bool
+	asksThird      bool
 	beatsWhileHung bool // as when its GPU hangs
 }
 
@@ -59,7 +61,7 @@ type pass struct {
 	plan, step uint64
 	stage      int
 	microbatch uint64
-	ahead      bool
+	base       uint64 // the earliest that its step takes
 }
 
 // The draws of a forward pass stand for the masks behind its input, and behind its output.
@@ -140,7 +142,7 @@ func (t *trainer) contribute(s *sitting) (isVoid bool) {
 // beat has a trainer that contributes say that it is alive.
 func (t *trainer) beat() {
 	p, script := t.peer, t.peer.script()
-	isSeated := t.ahead != nil && t.ahead.isSeated || t.call != nil && t.call.sitting != nil && t.call.isSeated
+	isSeated := slices.ContainsFunc(t.ahead, func(s *sitting) bool { return s.isSeated }) || t.call != nil && t.call.sitting != nil && t.call.isSeated
 	if isSeated && !script.handsInOnce && (p.w.now >= p.habits.hungUntil || script.beatsWhileHung) {
 		p.station.Alive()
 	}
@@ -162,7 +164,7 @@ func (t *trainer) compute(s *sitting, task station.Task) {
 	for _, microbatch := range task.Forget {
 		delete(s.kept, microbatch)
 	}
-	at := pass{task.Plan, s.step, task.Stage, task.Microbatch, task.Base+2 == s.step}
+	at := pass{task.Plan, s.step, task.Stage, task.Microbatch, task.Base}
 	if task.Pass == station.Loss {
 		at.stage = task.Stages
 	}

@@ -140,7 +140,7 @@ func TestATrainerThatHangsBetweenTwoStepsIsSoonReplaced(t *testing.T) {
 	stage := smallest(w)
 	victim, step := w.crew(stage)[1], w.ledger.lastStep(stage)
 	w.within(t, time.Minute, func() bool {
-		return w.ledger.lastStep(stage) > step && victim.trainer.ahead != nil && victim.trainer.ahead.asking != nil
+		return w.ledger.lastStep(stage) > step && len(victim.trainer.ahead) > 0 && victim.trainer.ahead[0].asking != nil
 	})
 	victim.habits.hungUntil = never
 	w.within(t, 45*time.Second, func() bool { return len(w.ledger.placed(int(stage), math.MaxInt64)) > 2 })

@@ -82,6 +82,7 @@ type world struct {
 	isHeavy    bool
 	isFickle   bool
 	looksAhead bool
+	goesDeep   bool
 	dealsLong  bool
 	isExodus   bool
 	isHasty    bool
@@ -161,6 +162,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	plain, hasExtras := strings.CutSuffix(plain, withExtras)
 	plain, hasGuard := strings.CutSuffix(plain, withGuard)
 	plain, hasEditions := strings.CutSuffix(plain, withEditions)
+	plain, goesDeep := strings.CutSuffix(plain, goingDeep)
 	plain, looksAhead := strings.CutSuffix(plain, lookingAhead)
 	plain, isHeavy := strings.CutSuffix(plain, asHeavy)
 	plain, isLarge := strings.CutSuffix(plain, asLarge)
@@ -206,7 +208,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
-	w.isExodus, w.isMixed, w.looksAhead = isExodus, isMixed, looksAhead
+	w.isExodus, w.isMixed, w.looksAhead, w.goesDeep = isExodus, isMixed, looksAhead, goesDeep
 	w.recordsFirst, w.isOpaque = story == Beginning || (isMixed && seed%3 > 0), isMixed && seed%7 == 0
 	if isLagging {
 		w.lag = &lag{}
@@ -388,6 +390,7 @@ func (w *world) chooseRun(seed uint64) int {
 		} else if w.story == Churn {
 			peers = w.chooseChurn(seed)
 		}
+		w.chooseDepths(seed)
 	}
 	if w.story == Guests && seed%2 == 0 {
 		w.stateBytes, w.climate = 4*(2+w.IntN(max(1, w.layout.Values*w.bulkValues()/w.layout.ChunkValues))), pick(w.dice, stormy, hiccups)

@@ -43,12 +43,12 @@ type habits struct {
 type trainer struct {
 	peer     *peer
 	call     *call
-	ahead    *sitting // for the step after its last call's
-	recall   uint64   // a past step whose result it will ask for next
-	backIn   uint64   // the round in which it first handed in after the faults
-	onTimeIn uint64   // the same, but for hand-ins that the faults made late
-	busy     bool     // computing
-	life     int      // counts its restarts
+	ahead    []*sitting // for the steps after its last call's, in order
+	recall   uint64     // a past step whose result it will ask for next
+	backIn   uint64     // the round in which it first handed in after the faults
+	onTimeIn uint64     // the same, but for hand-ins that the faults made late
+	busy     bool       // computing
+	life     int        // counts its restarts
 	model    model
 	doubted  int           // the lineage that it had when its peer last heard of a disagreement of its own, or 0
 	edition  *pb.Edition   // nil until it has been launched
@@ -69,7 +69,9 @@ type trainer struct {
 // restart begins a life with no state.
 func (t *trainer) restart() {
 	t.hangUp(t.catchingUp)
-	t.giveUp(t.ahead)
+	for _, s := range t.ahead {
+		t.giveUp(s)
+	}
 	t.endCall()
 	*t = trainer{peer: t.peer, life: t.life + 1, held: t.held}
 }
@@ -98,7 +100,7 @@ type call struct {
 	idle    bool // it takes no microbatches
 	vector  gradient
 	*sitting
-	hasAskedAhead bool
+	hasAskedAhead [2]bool
 }
 
 // A gradient is what a trainer hands in.

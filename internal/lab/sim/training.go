@@ -69,8 +69,9 @@ type TrainingTally struct {
 	Early int
 	// Rests counts the steps that peers sat out as idled, and Woken those in which they worked after all.
 	Rests, Woken int
-	// Ahead counts the microbatches that were computed on the state of two steps before, and Repeats the passes that added nothing.
-	Ahead, Repeats int
+	// Ahead counts the microbatches that were computed before their step was the oldest, Deep those on the state of three steps before,
+	// and Repeats the passes that added nothing.
+	Ahead, Deep, Repeats int
 	// Endings are of runs that went on until all their volunteers had left.
 	Endings int
 	// Editions counts those that began, and Relaunches the trainers that gave way to another's.
@@ -105,6 +106,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Early += other.Early
 	t.Rests, t.Woken = t.Rests+other.Rests, t.Woken+other.Woken
 	t.Ahead += other.Ahead
+	t.Deep += other.Deep
 	t.Repeats += other.Repeats
 	t.Endings += other.Endings
 	t.Editions, t.Relaunches = t.Editions+other.Editions, t.Relaunches+other.Relaunches

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -235,11 +236,13 @@ func (c *Core) Timeout(now, began time.Time, step uint64) error {
 	return nil
 }
 
-// awaitStep lasts until the peer has a stage, and the stage is at most one step short of the call's.
+// awaitStep lasts until the peer has a stage, and the stage is at most one step short of the call's, or could have that open.
 func (c *Call) awaitStep(now time.Time) Action {
 	s := c.core.Member.Schedule()
 	switch {
 	case s != nil && c.Step <= s.Step+1:
+		return nil
+	case s != nil && c.Step < s.Step+step.MostDepth && c.Op == trainer.OpPipeline && c.core.Station.Pipeline().GetOverlap():
 		return nil
 	case s == nil || c.informedAt.IsZero() || now.Sub(c.core.pacedAt) > awayAfter:
 		c.informedAt = now

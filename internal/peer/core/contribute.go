@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -61,7 +62,7 @@ func (c *Call) needsStage() bool {
 
 // nameStage binds such a hand-in to the only stage that it can be for, or refuses it: journal/580-a-trainer-says-what-it-has.md.
 func (c *Call) nameStage(time.Time) Action {
-	switch s, tasked := c.core.Member.Schedule(), c.core.tasked[c.Step%2]; {
+	switch s, tasked := c.core.Member.Schedule(), c.core.tasked[c.Step%step.MostDepth]; {
 	case !c.needsStage():
 		return nil
 	case !s.HasSiblings:

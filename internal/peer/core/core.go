@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -140,8 +141,8 @@ type Core struct {
 	orders
 	reporter
 	departure
-	holding *member.Result  // the open attempt's, once it is whole
-	tasked  [2]*pb.Position // by the parity of the step: the stage whose microbatches the trainer was last given
+	holding *member.Result               // the open attempt's, once it is whole
+	tasked  [step.MostDepth]*pb.Position // for each open step: the stage whose microbatches the trainer was last given
 
 	countedSteps  uint64 // in this life
 	countedWeight float64

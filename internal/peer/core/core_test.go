@@ -52,7 +52,7 @@ func TestValuesThatNameNoStageCountOnlyWhereOneIsPossible(t *testing.T) {
 		r, order := newRig(), seat(1, 2)
 		order.Schedule.HasSiblings, order.Schedule.Pipelined = c.hasSiblings, c.pipelined
 		r.Obey(r.now, order)
-		r.tasked[0] = c.tasked
+		r.tasked[2] = c.tasked
 		call := r.State.Begin(r.now, Request{Op: trainer.OpAverage, Step: 2, Weight: 1})
 		action := call.Advance(r.now)
 		if codeOf(action) != c.code || (c.code == "" && (action != CheckHistory{c.stage} || *call.Stage != c.stage)) {

@@ -7,11 +7,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/step/worker"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// A bench is a call's trainer at the station. With overlap, two calls may have one, for successive steps.
+// A bench is a call's trainer at the station. With overlap, several calls may have one, for successive steps.
 type bench struct {
 	sitting             *station.Sitting // while it works
 	unanswered          int
@@ -67,11 +68,12 @@ func (c *Call) checkState() error {
 		return Failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")
 	}
 	base := a.GetKey().GetBase()
-	if last := m.Outcome(c.Step - 1); a == nil && last != nil && last.Receipt.Aborted != "" {
-		base = c.Step - 1
+	s := m.Schedule()
+	if last := m.Outcome(s.Step - 1); last != nil && last.Receipt.Aborted != "" {
+		base = max(base, s.Step-1)
 	}
-	switch s := m.Schedule(); {
-	case c.At == nil || s.Step != c.Step:
+	switch {
+	case c.At == nil || s.Step > c.Step || (s.Step < c.Step && c.At.Step >= base):
 	case c.At.Stage != s.Stage:
 		return Failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", s.Stage)
 	case c.At.Step < base:
@@ -83,7 +85,7 @@ func (c *Call) checkState() error {
 // doTasks lasts until the step is decided, or a trainer that hands in once is to do so. No request ends before its tasks are answered.
 func (c *Call) doTasks(time.Time) Action {
 	if a := c.core.Station.At(c.Step); a != nil && !c.hasWorked {
-		c.core.tasked[c.Step%2] = &pb.Position{Stage: a.Stage, Step: c.Step}
+		c.core.tasked[c.Step%step.MostDepth] = &pb.Position{Stage: a.Stage, Step: c.Step}
 	}
 	if task := c.sitting.Task(); task != nil {
 		c.unanswered, c.hasWorked = c.unanswered+1, true
@@ -97,6 +99,9 @@ func (c *Call) doTasks(time.Time) Action {
 		}
 	}
 	fault := c.sitting.Fault()
+	if fault == station.Outdated {
+		return c.finish(Failure(trainer.CodeOutdated, "step %d is decided: apply it, and ask for step %d again", c.At.Step+1, c.Step))
+	}
 	if fault != "" && !c.isLogged { // a frozen trainer is told only when it is back
 		c.isLogged = true
 		c.core.log.Warn("the trainer's microbatches do not count, as "+string(fault), "step", c.Step)

@@ -36,6 +36,7 @@ type Stint struct {
 	// serves and waits are as in its last ask. One that has asked and does neither has gone.
 	hasAsked, serves, waits bool
 	cannotRepeat            bool
+	base                    *uint64 // of that ask, if it names one
 	// As of the last roster: it could be given cells, and may begin on the state that it shows.
 	mayWork, isTrusted bool
 
@@ -66,12 +67,14 @@ func (c *Crew) Hear(id uint64, report *pb.WorkReport) {
 	for _, ask := range report.GetAsks() {
 		switch {
 		case ask.Step != c.key.Step:
+		case ask.Outdated:
+			stint.hasAsked = false
 		case ask.Base == nil || (c.key.Takes(*ask.Base) && int(ask.Stage) == c.stage):
 			stint.hasAsked, stint.serves, stint.waits = true, ask.Serves, ask.Waits
-			stint.cannotRepeat = ask.CannotRepeat
+			stint.cannotRepeat, stint.base = ask.CannotRepeat, ask.Base
 			c.noteShowing(id, ask)
 		default: // it asked before an abort, and may wait for the step's end without having asked again
-			stint.waits = ask.Waits
+			stint.waits, stint.base = ask.Waits, nil
 		}
 	}
 }
@@ -81,6 +84,24 @@ func (s *Stint) IsThere() bool { return s.serves || s.waits }
 
 // HasGone reports whether the peer's trainer has asked for the step, and has since frozen, ended or given it up.
 func (s *Stint) HasGone() bool { return s.hasAsked && !s.IsThere() }
+
+// IsThereAfter is IsThere, unless the trainer has asked before it had applied some step.
+func (s *Stint) IsThereAfter(applied uint64) bool {
+	return s.IsThere() && (s.base == nil || *s.base >= applied)
+}
+
+// LacksMost reports whether most of those who are counted on have yet to ask, as of the last roster.
+func (c *Crew) LacksMost() bool {
+	lacking := 0
+	for _, stint := range c.Stints {
+		if stint.IsReady() {
+			lacking--
+		} else if stint.mayWork {
+			lacking++
+		}
+	}
+	return lacking > 0
+}
 
 // Has reports whether there is a stint of some kind.
 func (c *Crew) Has(is func(*Stint) bool) bool {

@@ -60,10 +60,11 @@ func (s *Stint) Unproven() State {
 	return s.shown
 }
 
-// use keeps a peer's first state, and two that differ.
+// use keeps a peer's first state after each step, and two that differ.
 func (c *Crew) use(id uint64, state State) {
 	s := c.Stints[id]
-	if !slices.ContainsFunc(s.used, state.isLike) && len(s.used) < 3 {
+	ofOtherStep := func(other State) bool { return other.After != state.After }
+	if !slices.ContainsFunc(s.used, state.isLike) && len(slices.DeleteFunc(slices.Clone(s.used), ofOtherStep)) < 3 {
 		s.used = append(s.used, state)
 	}
 	if !slices.ContainsFunc(c.recorded, func(w working) bool { return w.isLike(state) }) && len(c.recorded) < mostRecorded {
@@ -95,9 +96,9 @@ func (c *Crew) IsStored() bool { return c.stored >= len(c.recorded) }
 
 // ToRecord is what the next leader is to be left.
 func (c *Crew) ToRecord() *pb.Passage {
-	record := &pb.Passage{Plan: c.key.Plan, Step: c.key.Step, Ahead: c.key.Base+1 < c.key.Step}
+	record := &pb.Passage{Plan: c.key.Plan, Step: c.key.Step, Ahead: uint32(c.key.Step - 1 - c.key.Base)}
 	for _, w := range c.recorded {
-		record.Workings = append(record.Workings, &pb.Camp{Sketch: w.Sketch, Voters: []*pb.Volunteer{{Id: w.by}}, Newer: w.After > c.key.Base})
+		record.Workings = append(record.Workings, &pb.Camp{Sketch: w.Sketch, Voters: []*pb.Volunteer{{Id: w.by}}, Newer: uint32(w.After - c.key.Base)})
 	}
 	return record
 }
@@ -121,10 +122,7 @@ func (c *Crew) Inherit(stored *pb.Passage) {
 	}
 	c.recorded = nil
 	for _, camp := range stored.Workings {
-		w := working{State{c.key.Base, camp.Sketch}, camp.Voters[0].Id}
-		if camp.Newer {
-			w.After++
-		}
+		w := working{State{c.key.Base + uint64(camp.Newer), camp.Sketch}, camp.Voters[0].Id}
 		c.recorded = append(c.recorded, w)
 		if c.Stints[w.by] != nil {
 			c.Stints[w.by].HasWorked = true

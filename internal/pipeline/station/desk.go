@@ -33,6 +33,8 @@ const (
 	unable   Fault = `a neighbour needs a pass again, which only a trainer that sends "repeats" can do`
 	changed  Fault = "its state has changed amid them"
 	unhanded Fault = "their sum was not handed in"
+	// Outdated is that of a request for a third step, if a newer state exists before its first task.
+	Outdated Fault = "a newer state can be had for them"
 	// Unasked is that of a sum which has none of the others, and is not wanted all the same.
 	Unasked Fault = "the step does not ask for that sum, or no longer"
 )
@@ -101,7 +103,7 @@ func (s *Station) Sit(now time.Time, number uint64, sitter Sitter) *Sitting {
 // amid them. Its sum is then void, and the leader is shown the sketch.
 func (s *Station) Await(now time.Time, number uint64, state *pb.Position, sketch *pb.Sketch) *Sitting {
 	d := s.SittingAt(number)
-	if d == nil {
+	if d == nil || d.fault == Outdated {
 		s.trainer.isIdle = s.trainer.isIdle || (number > s.trainer.step && !slices.ContainsFunc(s.sittings, (*Sitting).serves))
 		d = s.open(number, Sitter{State: state, Sketch: sketch})
 		d.hasRisen = true
@@ -153,7 +155,7 @@ func (d *Sitting) serves() bool {
 }
 
 func (d *Sitting) ask() *pb.Ask {
-	ask := &pb.Ask{Step: d.step, Serves: d.serves() && !d.station.isLeaving, Sketch: d.Sketch}
+	ask := &pb.Ask{Step: d.step, Serves: d.serves() && !d.station.isLeaving, Sketch: d.Sketch, Outdated: d.fault == Outdated}
 	ask.CannotRepeat = !d.Repeats && !d.Contributes && (d.seat != 0 || ask.Serves)
 	ask.Waits = d.waits && !ask.Serves
 	if d.State != nil {
@@ -184,6 +186,8 @@ func (d *Sitting) withdraw() {
 // review voids a sitting whose step has another seat for the peer. One whose seat has only ended waits for the step's outcome.
 func (d *Sitting) review() {
 	switch a := d.station.At(d.step); {
+	case d.isOutdated():
+		d.void(Outdated)
 	case d.seat == 0:
 	case d.fault == "" && a != nil && (message.ToKey(a.Key) != d.key || (a.Seat != 0 && int(a.Seat) != d.seat)):
 		d.void(anew)
@@ -193,6 +197,11 @@ func (d *Sitting) review() {
 		tasks := &d.station.trainer.tasks
 		*tasks, d.inbox = slices.DeleteFunc(*tasks, func(task *given) bool { return slices.Contains(d.inbox, task) }), nil
 	}
+}
+
+// isOutdated is false with two steps open, where the trainer has no time to ask again.
+func (d *Sitting) isOutdated() bool {
+	return d.key == step.Key{} && d.serves() && d.State != nil && d.State.Step+2 < d.step && d.station.member.IsPast(d.State.Step+1)
 }
 
 // Rise ends the request. Its sum is gone with it, unless the trainer is now to hand that in once.
@@ -215,7 +224,7 @@ func (s *Station) ability(key step.Key) worker.Ability {
 	case d.State != nil && (!key.Takes(d.State.Step) || d.State.Stage != a.Stage):
 	case key.Step == schedule.Step && key.Plan == schedule.Plan:
 		return worker.Contributes
-	case key.Step == schedule.Step+1:
+	case key.Step > schedule.Step:
 		return worker.Computes
 	}
 	return worker.Unable

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -56,7 +57,7 @@ type muster struct {
 	present  map[int]bool
 	waiting  []*call // in the trainers' order
 	lastStep uint64  // whose microbatches the team has asked for
-	// sharers counts, by step, the trainers among which its microbatches were shared out. Two steps may be open.
+	// sharers counts, by step, the trainers among which its microbatches were shared out. Several may be open.
 	sharers map[uint64]int
 	// working counts, by step, the requests for microbatches that are open at the peer.
 	working     map[uint64]int
@@ -191,7 +192,7 @@ func (m *muster) join(calls []*call) []verdict {
 	if joint.request.Op == trainer.OpPipeline {
 		m.sharers[joint.request.Step] = len(calls)
 		m.working[joint.request.Step]++
-		delete(m.sharers, joint.request.Step-2)
+		delete(m.sharers, joint.request.Step-step.MostDepth)
 	}
 	if m.reloads = 0; joint.request.Op == trainer.OpPipeline && !joint.request.Idle {
 		m.lastStep, joint.request.Trainers = max(m.lastStep, joint.request.Step), uint8(len(calls))
