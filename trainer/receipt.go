@@ -37,6 +37,8 @@ type Receipt struct {
 	Cause string `json:"cause,omitempty"`
 	// Repairs, in a pipeline, are the peers of the stage whose microbatches others had to take over.
 	Repairs []Repair `json:"repairs,omitempty"`
+	// CalledOffS has how long each of the stage's earlier rounds had run when it was called off for one of those.
+	CalledOffS []float64 `json:"called_off_s,omitempty"`
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`

@@ -140,8 +140,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 }
 
 func printPipelines(s sim.Summary) {
-	fmt.Printf("%d steps of pipelines committed, %d after a repair; %d further contributions, %d microbatches computed ahead, %d of them three steps, %d passes repeated\n",
-		s.Steps, s.Repaired, s.Folded, s.Ahead, s.Deep, s.Repeats)
+	fmt.Printf("%d steps of pipelines committed, %d after a repair; %d rounds called off, %d further contributions, "+
+		"%d microbatches computed ahead, %d of them three steps, %d passes repeated\n",
+		s.Steps, s.Repaired, s.CalledOff, s.Folded, s.Ahead, s.Deep, s.Repeats)
 	var fences, aborts []string
 	for fault, count := range s.Fences[1:] {
 		fences = append(fences, fmt.Sprintf("%d %s", count, view.Fault(pb.Fault(fault+1))))

@@ -1539,6 +1539,8 @@ type Receipt struct {
 	// In a pipeline: the try that has this outcome, if the step was opened, and the stage's seats that were fenced in it.
 	Key     *StepKey  `protobuf:"bytes,19,opt,name=key,proto3" json:"key,omitempty"`
 	Repairs []*Repair `protobuf:"bytes,20,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	// How long each of the stage's earlier rounds had run when it was called off for one of those.
+	CalledOffMs []uint32 `protobuf:"varint,1130,rep,packed,name=called_off_ms,json=calledOffMs,proto3" json:"called_off_ms,omitempty"`
 	// All that the stage has had so far, in order. A step that rolls back is aborted.
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// From the first hand-in to the decision, on the coordinator's clock.
@@ -1817,6 +1819,13 @@ func (x *Receipt) GetKey() *StepKey {
 func (x *Receipt) GetRepairs() []*Repair {
 	if x != nil {
 		return x.Repairs
+	}
+	return nil
+}
+
+func (x *Receipt) GetCalledOffMs() []uint32 {
+	if x != nil {
+		return x.CalledOffMs
 	}
 	return nil
 }
@@ -3746,7 +3755,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\xd3\x15\n" +
+	"\f_weight_left\"\xf8\x15\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3779,7 +3788,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x12\x14\n" +
 	"\x05cause\x18\x12 \x01(\tR\x05cause\x12(\n" +
 	"\x03key\x18\x13 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12/\n" +
-	"\arepairs\x18\x14 \x03(\v2\x15.swarmweave.v1.RepairR\arepairs\x125\n" +
+	"\arepairs\x18\x14 \x03(\v2\x15.swarmweave.v1.RepairR\arepairs\x12#\n" +
+	"\rcalled_off_ms\x18\xea\b \x03(\rR\vcalledOffMs\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x1f\n" +

@@ -105,7 +105,12 @@ type Clock struct {
 	// Since the first hand-in, without the times in which there was no leader.
 	ElapsedMs uint32 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// By seat: the time that it has been given beyond the deadline. Empty if nobody has any.
-	GrantedMs     []uint32 `protobuf:"varint,5,rep,packed,name=granted_ms,json=grantedMs,proto3" json:"granted_ms,omitempty"`
+	GrantedMs []uint32 `protobuf:"varint,5,rep,packed,name=granted_ms,json=grantedMs,proto3" json:"granted_ms,omitempty"`
+	// In a pipeline: as in the receipt, and whether the next round has yet to begin.
+	CalledOffMs []uint32 `protobuf:"varint,1130,rep,packed,name=called_off_ms,json=calledOffMs,proto3" json:"called_off_ms,omitempty"`
+	Stands      bool     `protobuf:"varint,1131,opt,name=stands,proto3" json:"stands,omitempty"`
+	// How many cells the stage had lost when it last had all its contributions.
+	Repaired      uint32 `protobuf:"varint,1132,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +178,27 @@ func (x *Clock) GetGrantedMs() []uint32 {
 		return x.GrantedMs
 	}
 	return nil
+}
+
+func (x *Clock) GetCalledOffMs() []uint32 {
+	if x != nil {
+		return x.CalledOffMs
+	}
+	return nil
+}
+
+func (x *Clock) GetStands() bool {
+	if x != nil {
+		return x.Stands
+	}
+	return false
+}
+
+func (x *Clock) GetRepaired() uint32 {
+	if x != nil {
+		return x.Repaired
+	}
+	return 0
 }
 
 // A Membership is who counts in a round, and with what. A peer that has died cannot tell a successor that.
@@ -460,7 +486,7 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06clocks\x18\x02 \x03(\v2\x14.swarmweave.v1.ClockR\x06clocks\x12;\n" +
 	"\vmemberships\x18\x03 \x03(\v2\x19.swarmweave.v1.MembershipR\vmemberships\x12\x1a\n" +
-	"\barchives\x18\x04 \x03(\x06R\barchives\"\x83\x01\n" +
+	"\barchives\x18\x04 \x03(\x06R\barchives\"\xde\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -468,7 +494,10 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xf2\x01\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\x12#\n" +
+	"\rcalled_off_ms\x18\xea\b \x03(\rR\vcalledOffMs\x12\x17\n" +
+	"\x06stands\x18\xeb\b \x01(\bR\x06stands\x12\x1b\n" +
+	"\brepaired\x18\xec\b \x01(\rR\brepaired\"\xf2\x01\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +

@@ -59,6 +59,14 @@ func (s *Step) repair(roster [][]Candidate, rounds []Round, forgo float64) (Reco
 	return r, nil
 }
 
+// Lost counts the cells that fences have taken from a stage's seats.
+func (s *Step) Lost(stage int) (cells int) {
+	for _, number := range s.stages[stage].seats {
+		cells += s.seat(number).lost
+	}
+	return cells
+}
+
 // lacksWorkers takes the fences that are about to be stored.
 func (s *Step) lacksWorkers(stage int, fences []Fence) *Abort {
 	refuses := func(f Fence) bool { return f.Fault == Refusal && s.seat(f.Seat).stage == stage }

@@ -19,6 +19,19 @@ func (r *Round) StartEarly(now time.Time) {
 	}
 }
 
+// CallOff proposes to end the round without an outcome, as a contribution is being made anew, and reports whether that is allowed.
+// It is once that could no longer have a whole deadline. The next round has this one's members and parts, and begins at Start.
+func (r *Round) CallOff(now time.Time) bool {
+	if !r.timed || !now.Add(r.deadline).After(r.LastCall()) {
+		return false
+	}
+	r.startedAt, r.timed = now, false
+	for i := range r.peers {
+		r.peers[i].grace, r.peers[i].terms.Allowance = 0, 0
+	}
+	return true
+}
+
 // IsTimed reports whether the clock runs.
 func (r *Round) IsTimed() bool { return r.timed }
 

@@ -20,6 +20,7 @@ type workload struct {
 	areAll   bool
 	// As of the stage's last tick, when every seat that is out has had its chance to return.
 	dropped, refused []step.ID
+	rounds
 }
 
 // followStep takes the stage's step, or nil while that is not open.
@@ -37,6 +38,7 @@ func (s *stage) followStep(now time.Time, work *step.Step) {
 	if work == nil || !s.isOpen() || s.holdsHandIns() {
 		return
 	}
+	s.callOff(now)
 	for _, seat := range s.seats {
 		if seat.hello != nil {
 			s.noteHandIn(now, seat)

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step/message"
 )
 
 // allLack is the progress of peers that all wait for some seats' parts.
@@ -23,21 +23,21 @@ func allLack(seats ...uint32) func(int) *pb.Progress {
 	}
 }
 
-// loseTheLastLate has the last of three peers hand in with the others, and die late in the round with its upload unfinished.
-func loseTheLastLate(t *testing.T, othersStall bool) (s *script, timedAt time.Time) {
+// loseTheLast has the last of three peers hand in with the others, and die in the round with its upload unfinished.
+func loseTheLast(t *testing.T, after time.Duration, othersStall bool) (s *script, timedAt time.Time) {
 	s = newSwiftScript(t, 3)
 	for s.play(paceEvery, allLack(2)); !s.round.IsTimed(); {
 		s.play(paceEvery, allLack(2))
 	}
 	timedAt = s.round.StartedAt()
-	s.play(scriptedDeadline*3/4, allLack(2))
+	s.play(after, allLack(2))
 	s.peers[0].hand.Stalls, s.peers[1].hand.Stalls, s.peers[2].dead = othersStall, othersStall, true
 	s.play(scriptedDeadline/4, allLack(2))
 	return s, timedAt
 }
 
 func TestARepairIsFoldedInAndHasTimeOfItsOwnToArrive(t *testing.T) {
-	s, _ := loseTheLastLate(t, false)
+	s, _ := loseTheLast(t, scriptedDeadline*3/4, false)
 	s.play(4*time.Second, allLack(0, 1))
 	s.finishStep()
 	s.checkWhole(3)
@@ -50,14 +50,61 @@ func TestARepairIsFoldedInAndHasTimeOfItsOwnToArrive(t *testing.T) {
 	}
 }
 
-func TestARepairNeverRestartsTheClock(t *testing.T) {
-	s, timedAt := loseTheLastLate(t, true)
-	if !s.schedule.AwaitsMore {
-		t.Error("the owners are not told to wait")
-	}
-	s.finishStep()
-	if took := s.now.Sub(timedAt); !strings.Contains(s.outcome.Aborted, "computed again") || took > scriptedHardEnd {
+func TestARepairThatHasADeadlineLeftNeverRestartsTheClock(t *testing.T) {
+	s, timedAt := loseTheLast(t, 0, false)
+	s.play(3*scriptedHardEnd, waiting)
+	if took := s.now.Sub(timedAt); s.outcome.GetAborted() == "" || s.outcome.CalledOffMs != nil || took > scriptedHardEnd {
 		t.Errorf("after %v the receipt is %v", took, s.outcome)
+	}
+}
+
+func TestALateRepairCallsItsRoundOff(t *testing.T) {
+	for _, lostAfter := range []time.Duration{0, scriptedDeadline * 3 / 4} {
+		for _, leaderChanges := range []bool{false, true} {
+			s, _ := loseTheLast(t, lostAfter, true)
+			if !s.schedule.AwaitsMore {
+				t.Error("the owners are not told to wait")
+			}
+			s.computeSlowly(scriptedHardEnd / 2)
+			if leaderChanges {
+				s.takeOver()
+			}
+			s.computeSlowly(scriptedHardEnd / 2)
+			s.peers[0].hand.Stalls, s.peers[1].hand.Stalls = false, false
+			s.play(scriptedDeadline-2*time.Second, allLack(0, 1))
+			s.finishStep()
+			if s.checkWhole(3); len(s.outcome.CalledOffMs) != 1 || s.outcome.CalledOffMs[0] > 20_000 {
+				t.Errorf("the receipt is %v", s.outcome)
+			}
+		}
+	}
+}
+
+// computeSlowly has the first two peers, which stall, count a further cell every few seconds.
+func (s *script) computeSlowly(span time.Duration) {
+	for end := s.now.Add(span); s.now.Before(end) && s.outcome == nil; s.play(4*time.Second, waiting) {
+		s.peers[0].hand.ComputeS, s.peers[1].hand.ComputeS = 4, 4
+		s.peers[0].hand.Creep()
+		s.peers[1].hand.Creep()
+	}
+}
+
+func TestTheRoundAfterACallOffEndsByItsOwnHardEnd(t *testing.T) {
+	s, _ := loseTheLast(t, scriptedDeadline*3/4, true)
+	s.peers[0].hand.Stalls, s.peers[1].hand.Stalls = false, false
+	began := s.now
+	s.play(3*scriptedHardEnd, waiting)
+	if took := s.now.Sub(began); s.outcome.GetAborted() == "" || len(s.outcome.CalledOffMs) != 1 || took > scriptedHardEnd || took < scriptedDeadline {
+		t.Errorf("after %v the receipt is %v", took, s.outcome)
+	}
+}
+
+func TestAStragglerStaysOutOfTheRoundAfterACallOff(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.play(scriptedDeadline+3*time.Second, allLack(2))
+	s.finishStep()
+	if s.checkWhole(3); s.hasMember(2) || len(s.outcome.CalledOffMs) != 1 {
+		t.Errorf("the receipt is %v", s.outcome)
 	}
 }
 
@@ -187,5 +234,16 @@ func TestAWorkerWhoseInputHasChangedIsNotSeatedAgainInVain(t *testing.T) {
 	}
 	if r := s.receipts[0]; r.Aborted == "" || len(r.Repairs) > 1 || s.now.Sub(began) > time.Second {
 		t.Errorf("after %v the receipt is %v", s.now.Sub(began), r)
+	}
+}
+
+// Creep counts one more cell, and contributes nothing.
+func (h *Hand) Creep() {
+	a := h.Order.Steps[0]
+	width := message.ToShape(a.Shape).Width(0)
+	counted, left := message.ToCells(h.account.Counted, width), message.ToCells(a.Owes, width)
+	if left.RemoveAll(counted); left.CountWithout() > 1 {
+		counted.Add(slices.Min(slices.Collect(left.All())))
+		h.account.Counted = message.FromCells(counted)
 	}
 }

@@ -77,7 +77,9 @@ func (h *Hand) work(a *pb.Assignment, life uint64, mayCount bool) {
 		yielded.AddAll(cells(account.Yielded))
 	}
 	yielded.RemoveAll(counted)
-	fresh.RemoveAll(counted)
+	for _, c := range account.Contributions {
+		fresh.RemoveAll(cells(c.Cells))
+	}
 	fresh.RemoveAll(yielded)
 	if count := fresh.CountWithout(); count > 0 && mayCount {
 		counted.AddAll(fresh)

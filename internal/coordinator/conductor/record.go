@@ -50,7 +50,7 @@ func (c *Conductor) recordRounds(now time.Time) {
 	record := &pb.RoundRecord{Number: c.records + 1, Archives: c.archives.Counted()}
 	for i := range c.stages {
 		s := c.stages[(i+int(c.records)*mostMemberships)%len(c.stages)]
-		if s.round.IsTimed() {
+		if s.round.IsTimed() || s.calledOffMs != nil {
 			record.Clocks = append(record.Clocks, s.clock(now))
 		}
 		if news := s.toRecord(); (news != s.recorded || s.awaitsRecord()) && len(record.Memberships) < mostMemberships {
@@ -92,6 +92,7 @@ func (s *stage) clock(now time.Time) *pb.Clock {
 		clock.Elapsed = s.took // its receipt may wait for other stages', and a successor must have the time to decide again
 	}
 	message := &pb.Clock{Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, ElapsedMs: uint32(clock.Elapsed.Milliseconds())}
+	message.CalledOffMs, message.Stands, message.Repaired = s.calledOffMs, !s.round.IsTimed(), uint32(s.repaired)
 	if slices.Max(clock.Granted) > 0 {
 		for _, granted := range clock.Granted {
 			message.GrantedMs = append(message.GrantedMs, uint32(granted.Milliseconds()))

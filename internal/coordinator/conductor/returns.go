@@ -29,7 +29,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	reason := seat.drop.Reason
 	switch {
-	case reason == pb.Drop_REASON_CUT_OFF && (seat.cutFromWorker || seat.IsQuiet(now)):
+	case seat.staysOut(), reason == pb.Drop_REASON_CUT_OFF && (seat.cutFromWorker || seat.IsQuiet(now)):
 		return false
 	case !s.round.IsTimed():
 		return true

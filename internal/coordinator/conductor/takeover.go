@@ -47,7 +47,11 @@ func (s *stage) beginRecovery() {
 func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) {
 	s.legacy.at = at
 	for _, c := range record.GetClocks() {
-		if s.isAt(c.Plan, c.Stage, c.Step) {
+		if !s.isAt(c.Plan, c.Stage, c.Step) {
+			continue
+		}
+		s.rounds = rounds{c.CalledOffMs, int(c.Repaired)}
+		if !c.Stands {
 			s.legacy.clock = &commit.Clock{Elapsed: time.Duration(c.ElapsedMs) * time.Millisecond}
 			for _, granted := range c.GrantedMs {
 				s.legacy.clock.Granted = append(s.legacy.clock.Granted, time.Duration(granted)*time.Millisecond)

@@ -51,7 +51,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)), Exact: allreduce.SpanMessage(s.exact()),
-		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
+		Slices: s.messages(s.slices), FirstSlices: s.firstSlices, CalledOffMs: s.calledOffMs,
 		Rollbacks: s.last.GetRollbacks(), Scale: s.last.GetScale(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 		FactorAnnounced: s.plan.Controls.GetLearningRateFactor() != 0,
 		Edition:         s.plan.Controls.GetEdition(), Microbatches: pipeline.GetMicrobatches(), MicrobatchesBefore: controls.MicrobatchesBefore(pipeline, s.step),

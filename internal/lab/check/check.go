@@ -58,6 +58,7 @@ func Judge(s *scenario.Scenario, events []history.Event, only uint64) (*Report, 
 	inParallel(len(r.rounds), roundsAtOnce, func(i int) {
 		r.rounds[i].findCounted()
 		r.rounds[i].findStart()
+		r.rounds[i].findLastRound()
 	})
 	r.checkPlans()
 	r.checkProcesses()

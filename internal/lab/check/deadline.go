@@ -28,6 +28,7 @@ const (
 )
 
 func (r *round) checkDeadline() {
+	r.checkCalledOff()
 	clockS := r.clockStartS()
 	if clockS == never {
 		return
@@ -83,7 +84,7 @@ func (r *round) checkWaitForOthers() {
 		return
 	}
 	drainedS := min(r.computedS(), r.clockStartS()) + drainDeadlines*r.Work.DeadlineS
-	wait := span{min(r.round(r.step, 0).computedS(), drainedS), min(r.decidedS, r.endS)}
+	wait := span{max(min(r.round(r.step, 0).computedS(), drainedS), r.lastRoundS()), min(r.decidedS, r.endS)}
 	for _, t := range r.terms {
 		if wait.holds(t.fromS) {
 			wait.fromS = t.fromS

@@ -107,6 +107,28 @@ func TestARepairMayPassTheDeadlineButNotTheHardEnd(t *testing.T) {
 	}
 }
 
+func TestARoundThatIsCalledOffNeedsARepairAndHasItsHardEndToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		ranS, replyS float64
+		lost         int
+		isLate       bool
+	}{
+		"in time":              {12, 0, 2, false},
+		"with nothing lost":    {12, 0, 0, true},
+		"with a deadline left": {2, 0, 2, true},
+		"after its hard end":   {36, 0, 2, true},
+		"before a late round":  {12, 36, 2, true},
+	} {
+		r := newRepair(t, 50)
+		r.replyAfter(2, 50+replyS+c.replyS)
+		receipt := r.event(history.Reply, "uni-0", 2).Receipt
+		receipt.CalledOffS, receipt.Repairs = []float64{c.ranS}, []trainer.Repair{{Name: "uni-2", Microbatches: c.lost}}
+		if got := r.judge(t).Violations; (len(got) > 0) != c.isLate {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 func TestAContributorThatIsLeftOutMustBeTold(t *testing.T) {
 	for _, isTold := range []bool{false, true} {
 		r := newRepair(t, 4)

@@ -18,12 +18,14 @@ var Causes = [...]string{"no worker", "refused twice", "mismatch", "round failed
 type PipelineTally struct {
 	// Steps were committed, and Repaired are those of them in which a seat was fenced. Folded counts their further contributions.
 	Steps, Repaired, Folded int
+	CalledOff               int // rounds
 	Fences                  [pb.Fault_FAULT_CONTRADICTION + 1]int
 	Aborted                 [len(Causes)]int
 }
 
 func (t *PipelineTally) add(other PipelineTally) {
 	t.Steps, t.Repaired, t.Folded = t.Steps+other.Steps, t.Repaired+other.Repaired, t.Folded+other.Folded
+	t.CalledOff += other.CalledOff
 	for fault, count := range other.Fences {
 		t.Fences[fault] += count
 	}
@@ -48,12 +50,15 @@ type try struct {
 	seats    []*place
 	skipped  []int
 	fences   int
+	// calledOffAt is when one of its rounds last was, or 0.
+	calledOffAt time.Duration
 }
 
 // A place is a seat in a try.
 type place struct {
 	*pb.Entry_Seating
 	isFenced bool
+	fences   int
 	// contributions are those that its fence spares, or else those that the conductor of heardIn has been told of.
 	contributions []*pb.Contribution
 	heardIn       uint64
@@ -100,6 +105,7 @@ func (j *judge) entered(e *pb.Entry, receipts []*pb.Receipt) {
 		for _, fence := range r.Fences {
 			seat := t.seats[fence.Seat-1]
 			seat.isFenced, seat.contributions, t.fences = true, fence.Spared, t.fences+1
+			seat.fences++
 			w.tally.Fences[fence.Fault]++
 			j.checkFence(t, seat, fence.Fault)
 		}

@@ -33,6 +33,8 @@ type roundClock struct {
 	startedAt time.Duration
 	// firstHeardAt is when the first conductor heard of one, and oldestAt the oldest that this one has heard of.
 	firstHeardAt, oldestAt time.Duration
+	// fences are the stage's, when it last had all its microbatches.
+	fences int
 }
 
 func (j *judge) heard(t *term, from *peer, report *pb.Report) {
@@ -69,6 +71,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 			j.noteHandIn(clock, from, report)
 		}
 	}
+	j.noteRepair(t, key)
 	if clock := j.clocks[key]; clock != nil && clock.epoch == t.epoch {
 		j.checkHardEnd(key, clock)
 		j.checkClock(key, clock)
@@ -112,6 +115,7 @@ func (j *judge) checkClock(key stepKey, clock *roundClock) {
 
 // checkTime sees that a receipt is in time, and counts no straggler where nothing else could have excused it.
 func (j *judge) checkTime(r *pb.Receipt) {
+	j.checkCalledOff(r)
 	key := stepKey{r.Stage, r.Step}
 	clock := j.clocks[key]
 	if clock != nil && clock.epoch == r.Epoch {

@@ -95,7 +95,7 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 		return
 	}
 	// Microbatches have no deadline, and take as long as the links need. They wait for a stage that has no state.
-	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], c.held, c.unmanned, j.throttles, j.workIn(step, step), []span{j.stalls[key]})
+	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], c.held, c.unmanned, j.throttles, j.workIn(step, step), []span{j.stalls[key], {0, j.calledOffAt(step)}})
 	if led := (span{c.askedAt, w.now}).outside(excuses); led > allowed {
 		j.violate(hardEnds, "stage %d holds step %d up %v after a trainer asked for microbatches, which still go on; the limit is %v", key.stage, step, led, allowed)
 	}

@@ -36,6 +36,9 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 			ID: identity.FormatID(repair.Id), Name: repair.Name, Fault: Fault(repair.Fault), Microbatches: int(repair.Cells),
 		})
 	}
+	for _, ms := range r.CalledOffMs {
+		receipt.CalledOffS = append(receipt.CalledOffS, float64(ms)/1000)
+	}
 	for _, g := range r.Guests {
 		receipt.Guests = append(receipt.Guests, trainer.Guest{ID: identity.FormatID(g.Id), Name: g.Name})
 	}

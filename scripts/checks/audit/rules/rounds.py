@@ -189,6 +189,8 @@ def decision_times(record):
         if accepted := clock_starts(calls):
             resumed = [halt["to"] for halt in record.entries["halt"] if halt["step"] == step]  # no clock runs in a pause
             start = opened_at(record, r, max(min(accepted), record.decided_at.get((stage, step - 1), 0), *resumed))
+            if r.get("aborted") and r.get("called_off_s"):  # it may have ended amid the repair, with no further round
+                start = max(start, record.decided_at.get((stage, step), start) - r["elapsed_s"])
             yield r, time_with_a_leader(record, start, max(start, record.decided_at.get((stage, step), start)))
 
 
@@ -208,6 +210,10 @@ def time_with_a_leader(record, start, end):
 def hard_end(record):
     for r, took_s in overruns(record, decision_times(record), lambda r: record.hard_end_s(r["step"])):
         yield f"{key(r)} was decided after {took_s:.1f} s with a leader; its hard end is at {record.hard_end_s(r['step']):.0f} s"
+    for r in record.receipts.values():
+        has_lost = any(repair.get("microbatches") for repair in r.get("repairs", []))
+        if (ran_s := r.get("called_off_s")) and (not has_lost or max(ran_s) > record.hard_end_s(r["step"])):
+            yield f"{key(r)} had rounds called off after {ran_s} s, for the repairs {r.get('repairs')}"
 
 
 def longest_times(record):
@@ -234,10 +240,14 @@ def waits_for_stages(record):
             if call["state"]["step"] > record.base_of(call["step"]):
                 continue  # its state is too new, so it has its tally at once
             ends[call["step"]].append(call["replied_at"] + (DRAIN_S if call["state"]["stage"] else 0))
+    reopened = collections.defaultdict(list)  # when the rounds began that followed a call-off
+    for r, took_s in decision_times(record):
+        if r.get("called_off_s") and key(r) in record.decided_at:
+            reopened[r["step"]].append(record.decided_at[key(r)] - took_s)
     for step, ended in ends.items():
         if heard := [at for (_, decided), at in record.decided_at.items() if decided == step]:
             resumed = [halt["to"] for halt in record.entries["halt"] if halt["step"] == step]
-            start = max(min(ended), record.decided_at.get((0, step - 1), 0), *resumed)
+            start = max(min(ended), record.decided_at.get((0, step - 1), 0), *resumed, *reopened[step])
             yield step, time_with_a_leader(record, start, max(start, min(heard)))
 
 
