@@ -64,18 +64,31 @@ func (s *stage) lists(seat *seat) bool {
 }
 
 // mayCount reports whether the step has a place for a hand-in with these contributions and this weight.
-func (s *seat) mayCount(contributions []*pb.Contribution, weight float64) bool {
+func (s *seat) mayCount(contributions []step.Contribution, weight float64) bool {
 	sum := 0.0
 	for _, c := range contributions {
 		sum += c.Weight
-		if c.Seat != contributions[0].Seat || s.stage.followed.Voids(s.stage.index, s.idOf(c)) {
+		if c.Seat != contributions[0].Seat || s.stage.followed.Voids(s.stage.index, c.ID) {
 			return false
 		}
 	}
 	return sum == weight
 }
 
-func (s *seat) idOf(c *pb.Contribution) step.ID { return message.ToContribution(c, s.id, 0).ID }
+// decode leaves out the cells from some width on. A seat keeps no other copy, so what is stored is what the step has checked.
+func (s *seat) decode(list []*pb.Contribution, width int) []step.Contribution {
+	return each(list, func(c *pb.Contribution) step.Contribution { return message.ToContribution(c, s.id, width) })
+}
+
+func (s *seat) keep(list []*pb.Contribution) {
+	s.contributions = s.decode(list, s.stage.visits()*int(s.stage.pipelineAt(s.stage.step).GetMicrobatches()))
+}
+
+// makeup is what schedules and receipts say of the hand-in.
+func (s *seat) makeup() []*pb.Contribution { return each(s.contributions, message.FromContribution) }
+
+// named has a hand-in's contributions without their cells.
+func (s *seat) named(h *pb.HandIn) []step.Contribution { return s.decode(h.GetContributions(), 0) }
 
 // fitsStep is true of any hand-in outside a pipeline.
 func (s *seat) fitsStep(h *pb.HandIn) bool {
@@ -83,12 +96,12 @@ func (s *seat) fitsStep(h *pb.HandIn) bool {
 		return len(h.GetContributions()) == 0
 	}
 	work := s.stage.followed
-	return work != nil && (len(h.GetContributions()) == 0 || h.Entry == work.Key().Entry) && s.mayCount(h.GetContributions(), h.GetWeight())
+	return work != nil && (len(h.GetContributions()) == 0 || h.Entry == work.Key().Entry) && s.mayCount(s.named(h), h.GetWeight())
 }
 
 // isOutdatedBy reports whether a hand-in has a contribution that was made after all of the seat's. So no peer can go back and forth.
 func (s *seat) isOutdatedBy(h *pb.HandIn) bool {
-	was, is := s.contributions, h.Contributions
+	was, is := s.contributions, s.named(h)
 	return len(is) > 0 && (len(was) == 0 || is[0].Seat > was[0].Seat || (is[0].Seat == was[0].Seat && len(is) > len(was)))
 }
 
@@ -112,7 +125,7 @@ func (s *stage) restartUpload(now time.Time, seat *seat) {
 // sendsNamed reports whether the peer still has the hand-in that the round knows of it.
 func (s *seat) sendsNamed() bool {
 	if s.stage.isPipelined() {
-		return s.Known() && (len(s.contributions) == 0 || s.contributions[0].Life == s.last.GetLife())
+		return s.Known() && (len(s.contributions) == 0 || s.contributions[0].Incarnation == s.last.GetLife())
 	}
 	return s.hasNamed(s.handIn())
 }
@@ -125,8 +138,8 @@ func (s *seat) hasHandedIn() bool {
 	return s.Known() && (!s.stage.isPipelined() || len(s.contributions) > 0 || s.offer() != nil)
 }
 
-func (s *seat) hasAmong(contributions []*pb.Contribution, id step.ID) bool {
-	return slices.ContainsFunc(contributions, func(c *pb.Contribution) bool { return s.idOf(c) == id })
+func hasAmong(contributions []step.Contribution, id step.ID) bool {
+	return slices.ContainsFunc(contributions, func(c step.Contribution) bool { return c.ID == id })
 }
 
 // awaitsContributions reports whether a pipeline's round lacks any that its step needs, or has any besides.
@@ -142,7 +155,7 @@ func (s *stage) awaitsContributions() bool {
 	}
 	isLacking := func(c step.Contribution) bool {
 		seat := s.seatOf[c.Peer]
-		return seat == nil || !seat.isMember() || !seat.hasAmong(seat.contributions, c.ID)
+		return seat == nil || !seat.isMember() || !hasAmong(seat.contributions, c.ID)
 	}
 	return !s.areAll || counted != len(s.listed) || slices.ContainsFunc(s.listed, isLacking)
 }
@@ -159,7 +172,7 @@ func (s *stage) reviewContributions() {
 		switch seat := s.ownSeat(c.Peer); {
 		case seat == nil:
 			s.dropped = append(s.dropped, c.ID)
-		case seat.rejected.GetReason() == pb.Drop_REASON_BAD_INPUT && seat.hasAmong(seat.contributions, c.ID):
+		case seat.rejected.GetReason() == pb.Drop_REASON_BAD_INPUT && hasAmong(seat.contributions, c.ID):
 			s.refused = append(s.refused, c.ID)
 		case seat.hasLost(c.ID):
 			s.dropped = append(s.dropped, c.ID)
@@ -175,11 +188,11 @@ func (s *seat) hasLost(id step.ID) bool {
 		return false
 	case !s.isMember():
 		return true
-	case s.hasAmong(s.contributions, id):
+	case hasAmong(s.contributions, id):
 		return false
 	}
 	hasReported := s.hello != nil && s.last.Step == s.stage.step
-	isHeld := s.stage.holdsHandIns() && s.hasAmong(s.offer().GetContributions(), id)
+	isHeld := s.stage.holdsHandIns() && hasAmong(s.named(s.offer()), id)
 	return s.gone != nil || (hasReported && !isHeld)
 }
 
@@ -188,12 +201,10 @@ func (s *seat) hasLost(id step.ID) bool {
 func (s *stage) roundNews() step.Round {
 	news := step.Round{Dropped: s.dropped, Refused: s.refused, Failure: s.verdict.GetAborted()}
 	for _, seat := range those(s.seats, (*seat).isMember) {
-		for _, c := range seat.contributions {
-			news.Delivered = append(news.Delivered, message.ToContribution(c, seat.id, s.followed.Width(s.index)))
-			if s.isDecided() && news.Failure == "" {
-				news.Averaged = append(news.Averaged, seat.idOf(c))
-			}
-		}
+		news.Delivered = append(news.Delivered, seat.contributions...)
+	}
+	if s.isDecided() && news.Failure == "" {
+		news.Averaged = each(news.Delivered, func(c step.Contribution) step.ID { return c.ID })
 	}
 	return news
 }

@@ -247,3 +247,17 @@ func (h *Hand) Creep() {
 		h.account.Counted = message.FromCells(counted)
 	}
 }
+
+func TestAReceiptHasTheCellsThatWereCheckedAndNotAPeersList(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.peers[2].edit = func(r *pb.Report) {
+		if r.HandIn = proto.CloneOf(r.HandIn); len(r.HandIn.GetContributions()) > 0 {
+			c := r.HandIn.Contributions[0]
+			c.Cells = append(c.Cells, slices.Repeat([]uint32{1, 50}, 1000)...)
+		}
+	}
+	s.finishStep()
+	if s.checkWhole(); proto.Size(s.outcome) > 1000 || proto.Size(s.schedule) > 1000 {
+		t.Errorf("the receipt has %d bytes, and the schedule %d", proto.Size(s.outcome), proto.Size(s.schedule))
+	}
+}

@@ -92,7 +92,8 @@ func (s *stage) take(now time.Time, seat *seat, h *pb.HandIn) {
 	if seat.Contribution() != named {
 		return
 	}
-	seat.contributions, seat.norm, seat.loss = h.Contributions, h.Norm, h.Loss
+	seat.norm, seat.loss = h.Norm, h.Loss
+	seat.keep(h.Contributions)
 	if h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
 		seat.pull = named.Weight * float64(h.Norm)
 	}

@@ -263,7 +263,7 @@ func (s *seat) cellsOwed() (cells int) {
 // cellsCounted are those in its hand-in.
 func (s *seat) cellsCounted() (cells int) {
 	for _, c := range s.contributions {
-		cells += message.CountCells(c.Cells)
+		cells += c.Cells.CountWithout()
 	}
 	return cells
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step"
 )
 
 // A seat is one volunteer's place in the open step.
@@ -38,13 +39,13 @@ type seat struct {
 	progressAt time.Time    // when it last reported any
 	owing      bool         // as an owner, it was last seen with chunks unfinished
 
-	contributions []*pb.Contribution // in a pipeline, those that are folded into its hand-in
-	norm          float32            // of its hand-in, as it reported it
-	loss          *float32           // likewise
-	partError     *float64           // of its parts in their present coding, once it has told that
-	rejected      *pb.Drop           // why its hand-in cannot count in this step
-	firstRefusal  *pb.Drop           // its drop for an input that had no name, if another has followed
-	reportedAlone bool               // another was dropped for a norm that only this peer found too large
+	contributions []step.Contribution // in a pipeline, those that are folded into its hand-in
+	norm          float32             // of its hand-in, as it reported it
+	loss          *float32            // likewise
+	partError     *float64            // of its parts in their present coding, once it has told that
+	rejected      *pb.Drop            // why its hand-in cannot count in this step
+	firstRefusal  *pb.Drop            // its drop for an input that had no name, if another has followed
+	reportedAlone bool                // another was dropped for a norm that only this peer found too large
 
 	handedInAt    time.Time
 	excused       bool   // an owner has been relieved for what may have been its own fault
@@ -200,7 +201,7 @@ func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
 		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Hold: s.holdMessage(),
-		Loss: s.loss, PartError: s.partError, Contributions: s.contributions,
+		Loss: s.loss, PartError: s.partError, Contributions: s.makeup(),
 	}
 	if s.isOutForUnnamedInput() {
 		m.HandIn, m.Weight, m.Norm, m.Loss, m.Contributions = 0, 0, 0, nil, nil // or a successor would take the drop for a finding against this one

@@ -209,7 +209,8 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		was := schedule.Seats[i]
 		reason := was.Drop.GetReason()
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
-		seat.loss, seat.partError, seat.contributions = was.Loss, was.PartError, was.Contributions
+		seat.loss, seat.partError = was.Loss, was.PartError
+		seat.keep(was.Contributions)
 		if reason != pb.Drop_REASON_RESTING && seat.rests() {
 			seat.repose.Wake(s.plans.Newest()) // as the last conductor did
 		}

@@ -70,7 +70,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		holds, onDisk := seat.Confirms()
 		member := &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
-			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss, Contributions: seat.contributions,
+			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss, Contributions: seat.makeup(),
 		}
 		receipt.Members = append(receipt.Members, member)
 	}
