@@ -60,7 +60,7 @@ func (t *transport) HasParcel() bool { return len(t.uplink.queues) > 0 || len(t.
 type Turn struct{ queue, parcel int }
 
 // Next finds a turn on one of the connections that have room. If there is none, wake says when to ask again, or is zero if only
-// an event can help. A neighbour that is behind its quota goes first, and otherwise the oldest parcel.
+// an event can help. The oldest step goes first: a neighbour that is behind its quota, or else the oldest parcel.
 func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Turn, wake time.Time) {
 	if i := slices.IndexFunc(t.uplink.queues, func(q *queue) bool { return hasRoom(q.to) }); i >= 0 {
 		return &Turn{queue: i, parcel: -1}, wake
@@ -72,7 +72,7 @@ func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Tu
 			continue
 		case !n.hasWay() || n.isWindowFull() || !hasRoom(n.hop):
 		case !n.readyAt.After(now):
-			if turn == nil || n.quota.isMoreOverdue(now, t.outbox[turn.parcel].to.quota) {
+			if turn == nil || p.mayPass(now, t.outbox[turn.parcel]) {
 				turn = &Turn{queue: -1, parcel: i}
 			}
 		case wake.IsZero() || n.readyAt.Before(wake):

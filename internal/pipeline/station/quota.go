@@ -34,8 +34,11 @@ func (q *quota) follow(order step.Order, neighbour step.Worker) {
 	}
 }
 
-func (q *quota) isMoreOverdue(now time.Time, other quota) bool {
-	return q.dueAt.Before(now) && q.dueAt.Before(other.dueAt)
+// mayPass reports whether a parcel's quota lets it leave before an older one. It passes no earlier step's, or a repair, which
+// needs a whole step's parcels at once, would get them at a step's pace: journal/1131-what-a-repair-waits-for.md.
+func (p *sending) mayPass(now time.Time, older *sending) bool {
+	dueAt := p.to.quota.dueAt
+	return p.Step == older.Step && dueAt.Before(now) && dueAt.Before(older.to.quota.dueAt)
 }
 
 // spend takes a part of one parcel. The whole pipeline carries so many microbatches a second, or 0 if that is not known.

@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
+	"github.com/commonweal/swarmweave/internal/step/worker"
 )
 
 func TestGradientsPassTheActivationsThatWait(t *testing.T) {
@@ -42,5 +43,25 @@ func TestANeighbourBehindACappedPathLosesNoTimeToTheOthers(t *testing.T) {
 	w.nodes[1].access.Paths = []*pb.Estimate_Path{{To: w.nodes[2].self.Peer, Limit: uplink / 2}}
 	if took, least := w.finish().Seconds(), microbatches/w.rate; took > 1.2*least {
 		t.Errorf("the step takes %.1f s, and both the uplink and the path need %.1f", took, least)
+	}
+}
+
+func TestARepairsParcelsGoBeforeTheNextStepsQuotas(t *testing.T) {
+	const each = 20
+	s, now := New(1, 1, nil), time.Unix(1e9, 0)
+	s.usualRate = 1e4
+	for cell := range each {
+		for number, share := range map[uint64]float64{7: 1e-6, 8: 1} { // a neighbour for each step
+			to := step.Seat{Worker: step.Worker{Peer: number}}
+			s.enqueue(worker.Parcel{Route: worker.Route{Key: step.Key{Step: number}, To: to}, Cell: cell, Data: []byte{1}})
+			s.neighbour(to.Worker).quota.share = share
+		}
+	}
+	for sent := range 2 * each {
+		now = now.Add(instant)
+		turn, _ := s.Next(now, func(uint64) bool { return true })
+		if number := s.Take(now, turn, chunkBytes).Frames[0].Step; (number == 7) != (sent < each) {
+			t.Fatalf("after %d parcels, one of step %d leaves", sent, number)
+		}
 	}
 }
