@@ -3,6 +3,7 @@ package step
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Check says what keeps a receipt from being one batch. It goes by the receipt alone, so anybody can repeat it.
@@ -27,10 +28,12 @@ func (r *Receipt) Check(shape Shape) error {
 		}
 		isWhole = isWhole && isEmpty(r.Forgone[stage])
 	}
-	// A trainer may have left samples out without saying so.
-	const rounding = 1e-6
+	// A trainer may have left samples out without saying so. But a model may also draw which tokens count, and the stages may have
+	// counted different draws of a microbatch that was moved. Each may then differ by so many times the mean.
+	const rounding, mostRedrawn = 1e-6, 3
+	leeway := rounding + mostRedrawn*float64(r.Moved)/float64(shape.Microbatches)
 	for stage, weight := range weights {
-		if isWhole && math.Abs(weight-weights[0]) > rounding*weights[0] {
+		if isWhole && math.Abs(weight-weights[0]) > leeway*slices.Min(weights) {
 			return fmt.Errorf("stage %d weighs the batch as %g, and stage 0 as %g", stage, weight, weights[0])
 		}
 	}

@@ -167,7 +167,7 @@ func (s *Step) decide(patience time.Duration, rounds []Round) (*Receipt, *Abort)
 	if s.phase != Reducing {
 		return nil, nil
 	}
-	receipt := &Receipt{Missing: slices.Clone(s.skipped)}
+	receipt := &Receipt{Missing: slices.Clone(s.skipped), Moved: s.moved.CountWithout()}
 	for stage, round := range rounds {
 		members, _ := s.Members(stage)
 		if !round.averages(members) {

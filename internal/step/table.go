@@ -12,8 +12,9 @@ type table struct {
 	stages []stage
 	seats  []*seat // by number - 1
 	// latest has each worker's last seat.
-	latest  map[Worker]int
-	skipped Set // microbatches
+	latest map[Worker]int
+	// These have microbatches. One is moved if any of its cells has had a second holder.
+	skipped, moved Set
 }
 
 // A stage is one row of the table.
@@ -66,6 +67,7 @@ func (t *table) seat(number int) *seat {
 }
 
 func (t *table) apply(entry uint64, r Record) {
+	isOpening := len(t.seats) == 0
 	for _, seating := range r.Seats {
 		s := &seat{Seat: Seat{seating.Worker, len(t.seats) + 1}, stage: seating.Stage}
 		t.seats, t.latest[s.Worker] = append(t.seats, s), s.Number
@@ -80,6 +82,9 @@ func (t *table) apply(entry uint64, r Record) {
 	t.skip(r.Skipped)
 	for _, grant := range r.Grants {
 		t.grant(entry, t.seat(grant.Seat), grant.Cells)
+		if !isOpening {
+			t.moved.AddAll(t.microbatchesOf(grant.Cells))
+		}
 	}
 	for i := range t.stages {
 		t.charge(&t.stages[i])

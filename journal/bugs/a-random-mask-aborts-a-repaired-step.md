@@ -1,0 +1,15 @@
+# A model that draws its mask lost the step to any repair
+
+**Fixed.** PROMISE
+
+**Found by** a model testing the PyTorch clients from outside.
+
+**How it showed.** A first stage hid tokens at random, and the loss weighed a microbatch by their number. Each death in that stage aborted the step as a `mismatch`.
+
+**Cause.** The repairer drew another mask. The later stage had counted the first draw, and only repeated its passes for the second. So each stage had a sound mean, but their total weights differed, and the step wanted them equal.
+
+**Fix.** They may differ by three times the mean weight for each microbatch that a second worker has taken over. Seeding the generators by the microbatch would not do: another kind of GPU, or a generator of the model's own, draws otherwise.
+
+**Test.** `TestOnlyMicrobatchesThatWereDoneAgainMayWeighDifferently`.
+
+**Cost.** In a step with moved microbatches, a false weight within that bound no longer aborts it. Any other step is checked as exactly as before.
