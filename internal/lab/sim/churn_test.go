@@ -36,7 +36,7 @@ var plantedRepairBugs = map[Promise][]plantedBug{
 			{inStation + "task.go", "Repeat: !g.Counts,", ""},
 		}},
 		{"a fenced sum is averaged beside its repair", []edit{
-			{inConductor + "contributions.go", " || s.stage.followed.Voids(s.stage.index, s.idOf(c))", ""},
+			{inConductor + "contributions.go", " || s.stage.followed.Voids(s.stage.index, c.ID)", ""},
 			{inConductor + "contributions.go", " || counted != len(s.listed)", " || counted < len(s.listed)"},
 			{"../step/world.go", "len(r.Averaged) == len(members) && ", ""},
 		}},
