@@ -74,9 +74,9 @@ func (t *trainee) found(ctx context.Context) error {
 func (t *trainee) offerFirst(stage int) error {
 	client := t.client
 	client.State = &trainer.State{Stage: stage}
-	return t.save(client, history.Event{
+	return t.save(client.Save, history.Event{
 		Kind: history.Saved, Name: t.peer.Name, ID: t.status.Load().ID, Stage: stage, State: history.FirstState(t.rig.Scenario.Seed, stage),
-	})
+	}, "state")
 }
 
 // begin hands each starting trainer the first weights of its stage, which these histories name.

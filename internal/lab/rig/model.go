@@ -33,6 +33,8 @@ type model struct {
 	retakes atomic.Int64
 	// isAsking holds while it waits to be told what to do with its state.
 	isAsking atomic.Bool
+	// keep saves the state after the last update privately. It is nil before the first.
+	keep atomic.Pointer[func()]
 }
 
 // history goes with each request that names the state.
@@ -201,8 +203,24 @@ func (t *trainee) apply(reply trainer.Reply) (string, error) {
 	}
 	t.model.endWait(false)
 	t.model.stepTook, t.model.appliedAt = max(t.model.stepTook, time.Since(t.model.appliedAt)), time.Now()
+	client, saved := t.saver()
+	t.model.keep.Store(new(func() { _ = t.save(client.SavePrivately, saved, "kept") })) // or its next life fetches one
 	t.saveIfAsked(reply)
 	return hash, nil
+}
+
+// saver has what a save of the present state needs.
+func (t *trainee) saver() (trainer.Client, history.Event) {
+	client := t.client
+	client.State, client.History, client.Sketch = t.model.at, t.model.history(), t.sketch()
+	return client, t.stateEvent(history.Saved)
+}
+
+// keepState is what the Python client does when it is interrupted. It may be called from any goroutine.
+func (t *trainee) keepState() {
+	if keep := t.model.keep.Load(); keep != nil {
+		(*keep)()
+	}
 }
 
 // saveIfAsked saves beside the next step. As in the Python client, a save that may wait is made only if no step follows in three steps' time.
@@ -212,8 +230,8 @@ func (t *trainee) saveIfAsked(reply trainer.Reply) {
 	}
 	t.model.endWait(false)
 	t.model.saving.Wait()
-	client, saved, rests := t.client, t.stateEvent(history.Saved), make(chan bool, 2)
-	client.State, client.History, client.Sketch = t.model.at, t.model.history(), t.sketch()
+	client, saved := t.saver()
+	rests := make(chan bool, 2)
 	if t.model.rests = rests; reply.SaveMayWait {
 		time.AfterFunc(3*t.model.stepTook, func() { rests <- true })
 	} else {
@@ -224,7 +242,7 @@ func (t *trainee) saveIfAsked(reply trainer.Reply) {
 		case <-t.ctx.Done():
 		case isDue := <-rests:
 			if isDue {
-				_ = t.save(client, saved) // a save may be skipped
+				_ = t.save(client.Save, saved, "state") // a save may be skipped
 			}
 		}
 	})
@@ -240,15 +258,15 @@ func (m *model) endWait(rests bool) {
 // savesAtOnce bounds the lab's memory, as many trainees may be asked in one step.
 var savesAtOnce = make(chan struct{}, 16)
 
-func (t *trainee) save(client trainer.Client, saved history.Event) error {
+func (t *trainee) save(give func(ctx context.Context, path string) error, saved history.Event, name string) error {
 	savesAtOnce <- struct{}{}
 	defer func() { <-savesAtOnce }()
-	path := filepath.Join(t.rig.inputs.folder, fmt.Sprintf("state-%d-%d", t.host, t.life))
+	path := filepath.Join(t.rig.inputs.folder, fmt.Sprintf("%s-%d-%d", name, t.host, t.life))
 	defer os.Remove(path)
 	if err := saved.State.WriteFile(path, t.rig.Scenario.Work.StateMB); err != nil {
 		return err
 	}
-	if err := client.Save(t.ctx, path); err != nil {
+	if err := give(t.ctx, path); err != nil {
 		return err
 	}
 	t.rig.tell(saved)

@@ -14,6 +14,8 @@ const (
 	goodbyePatience = 30 * time.Second
 	// yieldPatience is how long a trainer may still use a machine that was asked back.
 	yieldPatience = 5 * time.Second
+	// leavingKnownIn is how long a peer needs to heed a signal. Until then it takes no private save.
+	leavingKnownIn = 100 * time.Millisecond
 )
 
 // stop begins a fault that Stops.
@@ -53,10 +55,11 @@ func (r *Rig) dismiss(p *process) {
 	})
 }
 
-// askBack and giveAgain are all that the lab knows of how a volunteer yields. The product has no command for a
-// break, so the volunteer ends it, and later starts it again.
+// askBack and giveAgain do what `swarmweave pause` and `resume` have a volunteer do: its trainer leaves its state with the peer,
+// both end, and later they start again.
 func (r *Rig) askBack(p *process) {
 	r.dismiss(p)
+	time.AfterFunc(leavingKnownIn, p.trainee.keepState)
 	time.AfterFunc(yieldPatience, p.trainee.cancel)
 }
 
