@@ -16,7 +16,8 @@ const (
 	idleToll = 0.1
 	// With overlap, short vectors' slow lines cost about what they bring, so at that toll the measurements' errors decided who rests.
 	// And a rest is seldom undone, as that takes a whole state through the line. See journal/946-seating-all-640.md.
-	overlapsIdleToll = 0.5
+	// So the toll is reached with a fifth at rest. Beyond that it must not grow, or a run would be a third slower to seat a few more.
+	overlapsSteepness = 5
 	// firstIdleToll is charged as well for idling anybody.
 	firstIdleToll = 0.01
 	// Links that differ by less than this are of one kind, for all that the measurements can tell.
@@ -175,11 +176,11 @@ func (m *model) idlingToll() float64 {
 	if m.idled == nil {
 		return 0
 	}
-	toll := idleToll
+	share := float64(len(m.idled)) / float64(len(m.idled)+len(m.peers))
 	if m.work.Overlap {
-		toll = overlapsIdleToll
+		share = min(1, overlapsSteepness*share)
 	}
-	return firstIdleToll + toll*float64(len(m.idled))/float64(len(m.idled)+len(m.peers))
+	return firstIdleToll + idleToll*share
 }
 
 // A solution is a layout of a model, with what it costs.
@@ -213,6 +214,7 @@ func (m *model) seatIdled(plan, previous Plan) Plan {
 	seats, rates, home := make([]float64, m.work.Stages), make([]float64, m.work.Stages), previous.StageOf()
 	workers, meanRate := plan.StageOf(), 0.0
 	var newcomers []*peer
+	untried := make([]float64, m.work.Stages)
 	seat := func(p *peer, stage int) {
 		if len(plan.Stages[stage]) == 0 {
 			plan.Stages[stage] = [][]uint64{nil}
@@ -228,9 +230,13 @@ func (m *model) seatIdled(plan, previous Plan) Plan {
 			rates[stage], meanRate = rates[stage]+rate, meanRate+rate/float64(len(workers))
 		} else if stage, wasPlaced := home[p.ID]; wasPlaced {
 			seat(p, stage)
+			untried[stage] += float64(count(p.Untried))
 		} else {
 			newcomers = append(newcomers, p)
 		}
+	}
+	for stage := range rates { // or all who come before the first of them is measured would go to the same
+		rates[stage] += untried[stage] * meanRate
 	}
 	for _, p := range newcomers {
 		stage := slices.Index(seats, slices.Min(seats))

@@ -198,3 +198,30 @@ func TestWithOverlapSlowLinesWorkThoughTheirRestWouldGainAFewPercent(t *testing.
 		t.Errorf("%d of %d peers are idled", len(plan.Idled), len(swarm.Peers))
 	}
 }
+
+func TestNewcomersThatComeOneByOneAreSpreadBeforeTheyAreMeasured(t *testing.T) {
+	swarm, work := withSlowUplinks(), pipelined(2, 100)
+	plan, inStage := must(Place(swarm, work, 1)), [2]int{}
+	for id := uint64(20); id < 28; id++ {
+		newcomer := volunteer(id, 100, 400)
+		newcomer.Untried = true
+		swarm.Peers = append(swarm.Peers, newcomer)
+		plan = must(Replan(plan, swarm, work, 1))
+		inStage[plan.StageOf()[id]]++
+	}
+	if min(inStage[0], inStage[1]) < 3 {
+		t.Errorf("the stages get %v", inStage)
+	}
+}
+
+func TestOneStagesRoundHasTheLinksToItselfSoFastComputersOnSlowLinesWork(t *testing.T) {
+	swarm := alike(30, 50, 300)
+	for i := range 12 {
+		swarm.Peers[i].Up, swarm.Peers[i].Compute, swarm.Peers[i].Reachable = 20*mbit, float64(1+3*count(i < 4)), false
+	}
+	work := pipelined(1, 480)
+	work.VectorBytes, work.Noise, work.Overlap = 200e6, 0.05, true
+	if plan := must(Place(swarm, work, 1)); plan.Idled != nil {
+		t.Errorf("%v are idled", plan.Idled)
+	}
+}

@@ -46,7 +46,7 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	if err := work.validate(); err != nil {
 		return nil, err
 	}
-	m := prepare(swarm, work)
+	m := prepare(withLikelyLinks(swarm), work)
 	for i := 1; i < len(m.peers); i++ {
 		if m.peers[i].ID == m.peers[i-1].ID {
 			return nil, fmt.Errorf("peer %016x is in the swarm twice: list each peer once", m.peers[i].ID)

@@ -37,7 +37,9 @@ func overlappedS(stages []load, inTurn []timing, boundaries []search.Boundary) f
 	pipe(timings, stages, boundaries)
 	for i := range stages {
 		share := roundsShare
-		if stages[i].isFirst {
+		if stages[i].post == alone { // no parcels cross its links
+			share = 1
+		} else if stages[i].isFirst {
 			share = firstRoundsShare
 		}
 		ownS := stages[i].roundS + stages[i].transferS*(1/share-1)

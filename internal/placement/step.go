@@ -67,11 +67,11 @@ func (m *model) step(stages []load, boundaries []search.Boundary) step {
 	return s
 }
 
-// thinPathsS is the delay to expect from paths that have not been measured.
+// thinPathsS is the delay to expect from paths that have not been measured. Each boundary counts, so that a search can mend them one by one.
 func thinPathsS(boundaries []search.Boundary, stepS float64) (delayS float64) {
-	const chance = 0.3
+	const each, roomy = 0.1, 0.7 // of the step: a path that is fuller delays it
 	for _, b := range boundaries {
-		delayS = max(delayS, chance*(b.FearedS-stepS))
+		delayS += each * max(0, b.FearedS-roomy*stepS)
 	}
 	return delayS
 }
