@@ -114,3 +114,11 @@ func TestPeersThatReturnWithTheirWeightsGoHome(t *testing.T) {
 		}
 	}
 }
+
+func TestATrainersWeightsCountBeforeAFileOfAnEarlierStage(t *testing.T) {
+	swarm := alike(7, 1000, 1000)
+	swarm.Peers[6].Trained, swarm.Holders = new(1), map[uint64]int{0: 0, 3: 1, 6: 0}
+	if stage := must(Replan(Plan{Stages: [][][]uint64{{{0, 1, 2}}, {{3, 4, 5}}}}, swarm, pipelined(2, 1000), 1)).StageOf()[6]; stage != 1 {
+		t.Errorf("it is put in stage %d", stage)
+	}
+}

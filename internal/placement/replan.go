@@ -133,9 +133,10 @@ func (m *model) survivors(groups []grouping) (layout search.Layout, home []int) 
 
 // returnsTo is the stage of a peer that was away for long, as in a cut or a loss of power, and still has the state on disk or in its trainer.
 func (m *model) returnsTo(p *peer) (stage int, has bool) {
-	if stage, has = m.swarm.Holders[p.ID]; !has && p.Trained != nil {
+	if p.Trained != nil { // a file may be of a stage that it was in before
 		return *p.Trained, true
 	}
+	stage, has = m.swarm.Holders[p.ID]
 	return stage, has
 }
 
@@ -234,7 +235,9 @@ func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.
 	effort.Downhill = true
 	best := layout
 	for _, found := range search.Anneal(guide, starts, effort, seed) {
-		best = worthIt(judge, best, found.Layout, replanGain+m.upheaval(found.Layout, home))
+		if isWorthIt(judge, best, found.Layout, replanGain+m.upheaval(found.Layout, home)) && m.outlastsAbsences(layout, found.Layout, home) {
+			best = found.Layout
+		}
 	}
 	return best
 }

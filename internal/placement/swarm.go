@@ -30,7 +30,7 @@ type Peer struct {
 	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back
 	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
 	Dispensable bool    // it has no state to pass on, or an archive keeps that too
-	Trained     *int    // the stage whose weights its trainer has, if any
+	Trained     *int    // the stage whose weights its trainer has, or had when it left
 	Beyond      []int   // for a joiner: the stages in which it cannot sit before the plan begins, as it has been in later steps
 	Untried     bool    // its link is only a guess
 	Unfilled    bool    // the slower way of its link has never been full, so it may be far faster
@@ -57,6 +57,8 @@ type Swarm struct {
 	Steps []uint64
 	// Needs are by stage, or nil.
 	Needs []Need
+	// Absent are workers that may be back. Those that still have seats are among Peers too, and do not contribute there.
+	Absent []Absentee
 	// Nominal says that the peers' rates are those of their lines, and not measured ones.
 	Nominal bool
 }
@@ -68,7 +70,7 @@ func (s Swarm) HasLaggard() bool {
 
 // Filter returns the swarm of those peers that keep accepts.
 func (s Swarm) Filter(keep func(Peer) bool) Swarm {
-	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps, Needs: s.Needs, Nominal: s.Nominal}
+	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps, Needs: s.Needs, Absent: s.Absent, Nominal: s.Nominal}
 	var was []int
 	for i, p := range s.Peers {
 		if keep(p) {
@@ -203,6 +205,8 @@ func (p Peer) Serves(work Work) bool {
 }
 
 func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
+
+func (w Work) openSteps() int { return 1 + count(w.Overlap) }
 
 func (w Work) isLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
 

@@ -211,7 +211,7 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	if l.rate > 0 {
 		part = p.rate[l.post] / l.rate
 	}
-	missedS := float64(1+count(m.work.Overlap)) * l.busyS
+	missedS := float64(m.work.openSteps()) * l.busyS
 	return part*missedS + m.work.StateBytes*(part/(fetchShare*p.Down)+1/max(l.reachableRate, p.Down))
 }
 

@@ -39,6 +39,10 @@ func (c *Conductor) NoteLostPlan(version uint64) { c.plans.NoteLost(version) }
 // Propose takes a placed survey, and returns the plan to store, or nil if the old one stays.
 // Call PlanStored when the ledger has it, or discard the conductor.
 func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
+	if found.IsOvertaken(c.stages[0].firstUnbegun()) {
+		c.surveyor.NoteWorkers()
+		return nil
+	}
 	sites, reached := map[uint64]int{}, map[uint64]uint64{}
 	for id, v := range c.volunteers {
 		sites[id], reached[id] = v.site, v.last.GetStep()

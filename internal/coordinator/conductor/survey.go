@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/computer"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
@@ -22,7 +23,10 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 		Pipelined: c.isPipelined(), RehearsesOnce: c.rehearsesOnce(),
 		HasOffWork: slices.ContainsFunc(c.everybody(), func(v *volunteer) bool { return v.sitsOut.offWork }),
 	}
-	answers := each(inOrder(c.everybody()), func(v *volunteer) survey.Answer { return v.answer(now) })
+	hasEnough := each(c.stages, func(s *stage) bool {
+		return s.isPipelined() && !s.isNeedy(now) && s.count(func(seat *seat) bool { return seat.isMember() && seat.isPresent(now) }) >= commit.Copies
+	})
+	answers := each(inOrder(c.everybody()), func(v *volunteer) survey.Answer { return v.answer(now, hasEnough) })
 	begun := c.surveyor.Begin(now, run, answers)
 	if begun == nil {
 		return nil
@@ -65,11 +69,12 @@ func (s *stage) surveyed() survey.Stage {
 	}
 }
 
-func (v *volunteer) answer(now time.Time) survey.Answer {
+func (v *volunteer) answer(now time.Time, hasEnough []bool) survey.Answer {
 	return survey.Answer{
 		ID: v.id, Present: v.isPresent(now), Unheard: now.Sub(latest(v.ReportedAt, v.ExcusedAt)), IsLeftBehind: v.wasLeftBehind && v.last == nil,
 		Barred:  v.revoked || v.suspended != "",
 		Leaving: v.last.GetLeaving(), Missed: v.returning, Landmarks: len(v.landmarks),
+		IsSpared:  v.seat != nil && !v.seat.rests() && hasEnough[v.seat.stage.index] && !v.last.GetLeaving(),
 		IsAwaited: v.seat != nil && !v.seat.rests() && (v.seat.stage.isPipelined() || v.seat.stage.isNeedy(now) || controls.IsChanging(v.seat.stage.controls)),
 	}
 }

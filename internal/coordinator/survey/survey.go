@@ -38,6 +38,8 @@ type Survey struct {
 	random    bool
 	searched  *lastSearch // the surveyor's, which only Place uses
 	takenAt   time.Time
+	// takesBackAt is the first step of the moves that start is without, or 0.
+	takesBackAt uint64
 
 	// These are what Place has found. Only a pipeline has a prediction.
 	Placed placement.Plan
@@ -78,10 +80,13 @@ func (s *Surveyor) Describe(now time.Time, survey *Survey, run Run, swarm Swarm)
 	if survey.swarm.HasLaggard() {
 		survey.addLags(run, swarm)
 	}
+	survey.addPipeline(swarm.Pipeline, swarm.Peers, run.Begun)
+	if survey.work.Microbatches > 0 && run.Begun && s.followWorkers(now, survey, run.Plans) {
+		survey.takeBackMoves(run)
+	}
 	for i, stage := range run.Stages {
 		survey.summon(i, stage.Last.GetTie())
 	}
-	survey.addPipeline(swarm.Pipeline, swarm.Peers, run.Begun)
 }
 
 // priceMoves says what one costs. A state's size is known only some steps into the run, and the first weights lack the optimizer's

@@ -14,6 +14,8 @@ import (
 const (
 	// SeatKeptFor is how long a peer that nobody hears keeps its place in the plan.
 	SeatKeptFor = 30 * time.Second
+	// A pipeline's worker keeps it for longer, if its stage goes on well. A new one would hold only beyond the open steps.
+	workersSeatKeptFor = 2 * time.Minute
 	// MissedAfter is when the plan stops counting on it, if others wait for its stage.
 	MissedAfter = 8 * time.Second
 	// With nobody coming or going, the plan is held against the measurements this often.
@@ -37,13 +39,14 @@ type Surveyor struct {
 
 	searched  lastSearch
 	forms     map[uint64]form
+	workers   map[uint64]worker
 	landmarks map[uint64]int       // how many a peer's site was inferred from
 	paidAt    map[uint64]time.Time // when a peer will have its whole allowance of placings back
 }
 
 // NewSurveyor has seen nothing yet.
 func NewSurveyor() *Surveyor {
-	return &Surveyor{forms: map[uint64]form{}, landmarks: map[uint64]int{}, paidAt: map[uint64]time.Time{}}
+	return &Surveyor{forms: map[uint64]form{}, workers: map[uint64]worker{}, landmarks: map[uint64]int{}, paidAt: map[uint64]time.Time{}}
 }
 
 // A Run is how far the work has come.
@@ -83,6 +86,7 @@ type Answer struct {
 	IsLeftBehind bool // it is of a restored plan, and has not been heard since
 	Missed       bool // a step has committed without it
 	IsAwaited    bool // it works in a pipeline, or in a stage that waits for machines
+	IsSpared     bool // it works in a pipeline's stage that has enough others
 	Landmarks    int  // how many it has timed
 }
 
@@ -107,7 +111,7 @@ func (s *Surveyor) IsReady(now time.Time, peers int) bool {
 // Begin returns a survey if a new plan may be called for, or nil. Give it to Describe.
 func (s *Surveyor) Begin(now time.Time, run Run, answers []Answer) *Survey {
 	roll := s.callRoll(now, run.Plans, answers)
-	s.workersChanged = s.workersChanged || roll.departures > s.departed || len(roll.missing) > s.missing
+	s.workersChanged = s.workersChanged || roll.departures > s.departed || len(roll.missing) != s.missing
 	s.departed, s.missing = roll.departures, len(roll.missing)
 	survey := &Survey{Present: roll.present, missing: roll.missing}
 	switch {

@@ -14,12 +14,17 @@ const (
 	turnoverShare = 20
 	// The seats of those that have gone are given up after this long, if no plan has done so in passing.
 	tidyEvery = 10 * time.Minute
+	// Workers that are back have their weights, and may be in time for the next step.
+	returnsEvery = 2 * time.Second
 	// A round whose parts are in within this time is about to end.
 	endingWithin = 4 * time.Second
 )
 
 // A turnover is how the swarm differs from the newest plan.
-type turnover struct{ arrivals, departures int }
+type turnover struct {
+	arrivals, departures int
+	hasReturn            bool // among the arrivals is a worker that was absent
+}
 
 // A roll is what the answers come to.
 type roll struct {
@@ -37,8 +42,8 @@ func (s *Surveyor) callRoll(now time.Time, book *plans.Book, answers []Answer) (
 			if !a.Present || s.paidAt[a.ID].Sub(now) > (placingsAtFirst-1)*placingEvery {
 				continue
 			}
-			r.arrivals++
-		case a.Barred || a.IsLeftBehind || a.Unheard >= SeatKeptFor:
+			r.arrivals, r.hasReturn = r.arrivals+1, r.hasReturn || s.isAbsent(a.ID)
+		case a.Barred || a.IsLeftBehind || a.Unheard >= a.seatKeptFor():
 			r.departures, r.hasBarred = r.departures+1, r.hasBarred || a.Barred
 			continue
 		case a.Leaving: // its seat must not keep a newcomer from its stage, but one receipt should say that it left
@@ -54,6 +59,13 @@ func (s *Surveyor) callRoll(now time.Time, book *plans.Book, answers []Answer) (
 	return r
 }
 
+func (a Answer) seatKeptFor() time.Duration {
+	if a.IsSpared {
+		return workersSeatKeptFor
+	}
+	return SeatKeptFor
+}
+
 // callsForPlan reports whether a turnover is by itself a reason for one.
 func (s *Surveyor) callsForPlan(now time.Time, run Run, t turnover) bool {
 	switch age := now.Sub(s.plannedAt); {
@@ -62,7 +74,7 @@ func (s *Surveyor) callsForPlan(now time.Time, run Run, t turnover) bool {
 	case !run.Begun || turnoverShare*(t.arrivals+t.departures) >= run.Plans.Peers():
 		return true
 	case t.arrivals > 0:
-		return age >= run.batchEvery() || (age > endingWithin && run.isLastCall(now))
+		return age >= run.batchEvery() || (t.hasReturn && age >= returnsEvery) || (age > endingWithin && run.isLastCall(now))
 	default:
 		return min(age, now.Sub(run.LedSince)) >= tidyEvery
 	}

@@ -22,11 +22,12 @@ func TestInALargeRunDeathsGetNoPlanAndNewcomersComeInBatches(t *testing.T) {
 		after time.Duration
 		want  bool
 	}{
-		{turnover{0, 7}, 5 * time.Minute, false},
-		{turnover{0, 8}, 0, true},
-		{turnover{0, 1}, tidyEvery, true},
-		{turnover{3, 3}, 19 * time.Second, false},
-		{turnover{1, 0}, 20 * time.Second, true},
+		{turnover{0, 7, false}, 5 * time.Minute, false},
+		{turnover{0, 8, false}, 0, true},
+		{turnover{0, 1, false}, tidyEvery, true},
+		{turnover{3, 3, false}, 19 * time.Second, false},
+		{turnover{1, 0, false}, 20 * time.Second, true},
+		{turnover{1, 0, true}, returnsEvery, true},
 	} {
 		if got := s.callsForPlan(now.Add(test.after), run, test.turnover); got != test.want {
 			t.Errorf("%+v: got %v", test, got)
@@ -49,7 +50,17 @@ func TestWhoKeepsItsPlace(t *testing.T) {
 	r := NewSurveyor().callRoll(time.Unix(1e6, 0), book, []Answer{
 		{ID: 1, Unheard: SeatKeptFor - 1}, {ID: 2, Unheard: SeatKeptFor}, {ID: 3, Leaving: true}, {ID: 4, Leaving: true, Missed: true}, {ID: 5, Present: true}, {ID: 6},
 	})
-	if !slices.Equal(r.present, []uint64{1, 5}) || r.turnover != (turnover{1, 2}) || r.hasBarred {
+	if !slices.Equal(r.present, []uint64{1, 5}) || r.turnover != (turnover{1, 2, false}) || r.hasBarred {
+		t.Errorf("the roll is %+v", r)
+	}
+}
+
+func TestAWorkerKeepsItsSeatForLongerIfItsStageCanSpareIt(t *testing.T) {
+	book := plans.Open([]*pb.Plan{{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2}}}}}}})
+	r := NewSurveyor().callRoll(time.Unix(1e6, 0), book, []Answer{
+		{ID: 1, Unheard: 2 * SeatKeptFor, IsSpared: true, IsAwaited: true}, {ID: 2, Unheard: workersSeatKeptFor, IsSpared: true},
+	})
+	if !slices.Equal(r.present, []uint64{1}) || !slices.Equal(r.missing, []uint64{1}) {
 		t.Errorf("the roll is %+v", r)
 	}
 }
