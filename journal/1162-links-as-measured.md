@@ -34,7 +34,8 @@ I drew each of the 640 peers' figures from those of its kind, planned from them,
 ## The toll for resting
 
 [It had been raised](946-seating-all-640.md) to half the share that rests, so that errors of measurement would not rest the slowest 15% of `everyone-640`. In the real job that made resting 80% cost 41% of a step, and resting 45% only 23%.
-So a plan that was 15% slower won. The toll is now as steep as that up to a fifth at rest, and stays at a tenth of the step beyond.
+So a plan that was 15% slower won. The toll now stops growing at 45%.
+I first stopped it at a fifth. But on the figures of a run of `bad-evening-640`, resting 46% was predicted to gain 9% at the start, and 17% while some fast lines were throttled, so nearly half would have rested.
 
 ## One stage
 

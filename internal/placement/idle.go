@@ -16,8 +16,9 @@ const (
 	idleToll = 0.1
 	// With overlap, short vectors' slow lines cost about what they bring, so at that toll the measurements' errors decided who rests.
 	// And a rest is seldom undone, as that takes a whole state through the line. See journal/946-seating-all-640.md.
-	// So the toll is reached with a fifth at rest. Beyond that it must not grow, or a run would be a third slower to seat a few more.
-	overlapsSteepness = 5
+	overlapsIdleToll = 0.5
+	// Where so many must rest, more cost nothing, or a run would be far slower to seat a few. See journal/1162-links-as-measured.md.
+	tolledShare = 0.45
 	// firstIdleToll is charged as well for idling anybody.
 	firstIdleToll = 0.01
 	// Links that differ by less than this are of one kind, for all that the measurements can tell.
@@ -178,7 +179,7 @@ func (m *model) idlingToll() float64 {
 	}
 	share := float64(len(m.idled)) / float64(len(m.idled)+len(m.peers))
 	if m.work.Overlap {
-		share = min(1, overlapsSteepness*share)
+		return firstIdleToll + overlapsIdleToll*min(share, tolledShare)
 	}
 	return firstIdleToll + idleToll*share
 }
