@@ -150,10 +150,12 @@ func (m *model) standingCrew(previous Plan) *model {
 	if len(previous.Idled) == 0 || len(links) == 0 {
 		return m
 	}
-	least := links[len(links)/4] / cutoffStep
+	// A few slow ones may work only because their stages need them.
+	slower := links[min(len(links)/4, max(len(links)/10, fewestPeers*m.work.Stages))]
+	least := slower / cutoffStep
 	if others := m.links(func(p *peer) bool { return p.Contributes && !worked(p) }); len(others) > 0 {
 		// Between kinds that are far apart, a peer belongs to the nearer.
-		least = min(least, max(NearlyAsFast*links[len(links)/4], 2*others[len(others)*2/3]))
+		least = min(least, max(NearlyAsFast*slower, 2*others[len(others)*2/3]))
 	}
 	return m.without(func(p *peer) bool { return p.Contributes && !worked(p) && p.isSlowerThan(least) })
 }

@@ -225,3 +225,18 @@ func TestOneStagesRoundHasTheLinksToItselfSoFastComputersOnSlowLinesWork(t *test
 		t.Errorf("%v are idled", plan.Idled)
 	}
 }
+
+func TestANewcomerOfTheSlowestKindAtWorkWorksThoughAnOutlierRests(t *testing.T) {
+	swarm := alike(42, 100, 400)
+	for i := range 9 {
+		swarm.Peers[i].Up = 40 * mbit
+	}
+	swarm.Peers[9].Up = mbit
+	plan := Plan{Stages: make([][][]uint64, 2), Idled: []uint64{9}}
+	for id := range uint64(41) {
+		plan.Stages[id%2] = [][]uint64{append(slices.Concat(plan.Stages[id%2]...), id+1)}
+	}
+	if plan, _, err := Refit(plan, swarm, pipelined(2, 2000)); err != nil || !slices.Equal(plan.Idled, []uint64{9}) {
+		t.Errorf("%v are idled: %v", plan.Idled, err)
+	}
+}

@@ -69,8 +69,10 @@ func (p *Pacer) Probe(now time.Time, probes *Probes, way Way, link bandwidth.Lin
 	}
 }
 
-// Audition asks for all that the uplink can carry, without a rest. Ask at every tick.
-func (p *Probes) Audition(now time.Time, up bandwidth.Link) { p[Up].ask(now, up, up.Pace, ProbeFor/2) }
+// Audition asks for all that a link can carry, without a rest. Ask at every tick.
+func (p *Probes) Audition(now time.Time, way Way, link bandwidth.Link) {
+	p[way].ask(now, link, link.Pace, ProbeFor/2)
+}
 
 // IsRising reports whether the uplink has shown more within the time that it takes to prove a rate.
 func (p *Probes) IsRising(now time.Time) bool { return now.Sub(p[Up].roseAt) < time.Second }

@@ -59,6 +59,7 @@ func (s *stage) tendRest(now time.Time) {
 			Repose: &seat.repose, ID: seat.id, Up: s.up(seat), Down: s.down(seat), Idle: seat.last.GetWork().GetIdle(), Worked: seat.offer().GetWeight() > 0 || seat.stint().HasWorked,
 			Reached: seat.last.GetStanding().GetTrainer().GetStep(), Home: seat.isHome(), Stays: s.plans.StageOf(seat.id) == s.index,
 			Present: seat.isPresent(now), Able: seat.isThere(now) && !seat.isAway() && !isUnfit, Member: seat.isMember(), Measured: seat.measured,
+			Rising: seat.probes.IsRising(now),
 		}
 	})
 	news := rest.Stage{Step: s.step, Plan: s.plan, Newest: s.plans.Newest(), Last: s.last, Seats: seats, Begun: s.begun, Over: s.ending.IsOver()}.Tend(now)
@@ -66,7 +67,10 @@ func (s *stage) tendRest(now time.Time) {
 		s.log.Info("woken, as its stage is short of replicas", "stage", s.index, "step", s.step, "peer", s.seats[i].name)
 	}
 	for _, i := range news.ToProbe {
-		s.seats[i].probes.Audition(now, seats[i].Up)
+		s.seats[i].probes.Audition(now, outbound, seats[i].Up)
+		if seats[i].IsSlowerDown() {
+			s.seats[i].probes.Audition(now, inbound, seats[i].Down)
+		}
 	}
 	for _, i := range news.Measured {
 		s.seats[i].measured = true

@@ -71,6 +71,12 @@ type Seat struct {
 	Able     bool // to train
 	Member   bool
 	Measured bool
+	Rising   bool // its uplink has just shown more
+}
+
+// IsSlowerDown reports whether a sleeper's downlink needs a probe too. Nothing else would ever show that it has recovered.
+func (s Seat) IsSlowerDown() bool {
+	return s.Measured && s.Down.Limited && s.Down.Likely < placement.NearlyAsFast*s.Up.Likely
 }
 
 // News lists seats by their index.
@@ -160,8 +166,9 @@ func (s Stage) audition(now time.Time, news *News) {
 }
 
 func (s Stage) hasShownEnough(seat Seat, probedFor time.Duration) bool {
-	isFull := probedFor > pacer.ProbeFor && seat.Up.Full
-	isFast := !seat.Measured && s.outdoesWorkers(seat)
+	isFull := probedFor > pacer.ProbeFor && seat.Up.Full && !seat.IsSlowerDown()
+	// Where slow lines work, a fast one outdoes them at once, and would be dealt as little as they.
+	isFast := !seat.Measured && s.outdoesWorkers(seat) && probedFor > pacer.ProbeFor/2 && !seat.Rising
 	return isFull || isFast || probedFor > longestAudition
 }
 

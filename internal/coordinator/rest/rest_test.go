@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -37,6 +38,30 @@ func TestSleepersAreProbedOneAtATimeAndEverMoreSeldom(t *testing.T) {
 	}
 	if probes != 3*4 { // after 0, 4, 20 and 50 minutes
 		t.Errorf("three sleepers had %d probes in an hour", probes)
+	}
+}
+
+func TestAProbeGoesOnWhileItMayShowMore(t *testing.T) {
+	fast, fallen := bandwidth.Link{Proven: 1e7, Likely: 1e7}, bandwidth.Link{Likely: 1e5, Limited: true}
+	for name, c := range map[string]struct {
+		seat  func(*Seat)
+		wantS int64
+	}{
+		"a fast newcomer":          {func(s *Seat) { s.Measured, s.Up = false, fast }, 3},
+		"one that is still rising": {func(s *Seat) { s.Measured, s.Up, s.Rising = false, fast, true }, 13},
+		"a sleeper":                {func(s *Seat) { s.Up, s.Down, s.Up.Full = fast, fast, true }, 5},
+		"one whose downlink fell":  {func(s *Seat) { s.Up, s.Down, s.Up.Full = fast, fallen, true }, 13},
+	} {
+		s := stageOf()
+		s.Over, s.Seats = true, s.Seats[:3]
+		c.seat(&s.Seats[2])
+		var tookS int64
+		for tookS < 60 && len(s.Tend(time.Unix(1e9+tookS, 0)).Measured) == 0 {
+			tookS++
+		}
+		if tookS != c.wantS {
+			t.Errorf("%s is probed for %d s, want %d", name, tookS, c.wantS)
+		}
 	}
 }
 

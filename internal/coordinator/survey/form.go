@@ -19,6 +19,10 @@ type figures struct {
 // reading that is low by chance would be a reason to move somebody.
 const noticeable = 1.08
 
+// A machine that stalls in a rehearsal may leave it with a downlink of a hundredth of the true one. Few lines are slower
+// down than up, so one that reads so many times slower is taken for a slowdown.
+const lopsided = 4
+
 // A form is a volunteer's figures at two earlier surveys, and those that placement was last shown.
 type form struct {
 	older, old, shown figures
@@ -35,6 +39,9 @@ func (p Peer) figures(links *estimator.Estimator) figures {
 
 // steadied takes the figures of now, and returns the better of those and of ones that are at least a routine survey old.
 func (f *form) steadied(now time.Time, latest figures) figures {
+	if !f.older.measured && latest.down < latest.up/lopsided {
+		latest.down = latest.up
+	}
 	if now.Sub(f.notedAt) >= routineEvery {
 		f.older, f.old, f.notedAt = f.old, latest, now
 	}

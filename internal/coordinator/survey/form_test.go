@@ -19,3 +19,12 @@ func TestPlacementBelievesASlowdownOnlyAfterItHasLasted(t *testing.T) {
 		}
 	}
 }
+
+func TestADownlinkFarSlowerThanItsUplinkIsBelievedOnlyAfterItHasLasted(t *testing.T) {
+	var f form
+	for i, want := range []float64{100, 100, 100, 1} {
+		if got := f.steadied(time.Unix(1e6, 0).Add(time.Duration(i)*routineEvery), figures{100, 1, 5, true}); got.down != want {
+			t.Errorf("survey %d sees %v", i, got)
+		}
+	}
+}
