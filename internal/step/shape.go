@@ -1,7 +1,6 @@
 package step
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -49,10 +48,24 @@ func (s Shape) Cell(position, microbatch int) (stage, cell int) {
 // feeds all its neighbours at once, each by its share.
 func Rank(microbatch int) uint32 { return uint32(microbatch) * 0x9e3779b9 }
 
-// firstTaken returns the n of some cells that come first in that order, or all if there are no more.
+// InTurn lists some cells of a stage in that order. A ring's loss comes before its microbatch's other cell.
+func (s Shape) InTurn(cells Set) []int {
+	turns := make([]uint64, 0, cells.CountWithout())
+	for cell := range cells.All() {
+		turns = append(turns, uint64(Rank(cell%s.Microbatches))<<32|uint64(^uint32(cell)))
+	}
+	slices.Sort(turns)
+	numbers := make([]int, len(turns))
+	for i, turn := range turns {
+		numbers[i] = int(^uint32(turn))
+	}
+	return numbers
+}
+
+// firstTaken returns the n of some cells that come first, or all if there are no more.
 func (s Shape) firstTaken(cells Set, n int) (first Set) {
-	inOrder := slices.SortedStableFunc(cells.All(), func(a, b int) int { return cmp.Compare(Rank(a%s.Microbatches), Rank(b%s.Microbatches)) })
-	for _, cell := range inOrder[:min(n, len(inOrder))] {
+	inTurn := s.InTurn(cells)
+	for _, cell := range inTurn[:min(n, len(inTurn))] {
 		first.Add(cell)
 	}
 	return first
@@ -89,9 +102,9 @@ func without(set Set, others ...Set) Set {
 	return rest
 }
 
-func isWithin(set Set, others ...Set) bool { return set.CountWithout(others...) == 0 }
+func isWithin(set Set, others ...Set) bool { return set.IsWithin(others...) }
 
-func isEmpty(set Set) bool { return set.CountWithout() == 0 }
+func isEmpty(set Set) bool { return set.IsWithin() }
 
 func overlap(a, b Set) bool { return a.CountWithout(b) < a.CountWithout() }
 

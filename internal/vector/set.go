@@ -20,8 +20,11 @@ func (s *Set) Add(chunk int) {
 
 // AddRange puts the chunks [from, to) in the set.
 func (s *Set) AddRange(from, to int) {
-	for chunk := from; chunk < to; chunk++ {
-		s.Add(chunk)
+	for from < to {
+		count := min(to-from, 64-from%64)
+		s.grow(from/64 + 1)
+		(*s)[from/64] |= (1<<count - 1) << (from % 64)
+		from += count
 	}
 }
 
@@ -70,6 +73,19 @@ func (s Set) CountWithout(others ...Set) int {
 		count += bits.OnesCount64(word)
 	}
 	return count
+}
+
+// IsWithin reports whether each chunk is in one of the others.
+func (s Set) IsWithin(others ...Set) bool {
+	for i, word := range s {
+		for _, other := range others {
+			word &^= other.word(i)
+		}
+		if word != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Intersect returns the chunks that are in both sets.

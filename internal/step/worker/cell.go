@@ -1,10 +1,6 @@
 package worker
 
-import (
-	"slices"
-
-	"github.com/commonweal/swarmweave/internal/step"
-)
+import "github.com/commonweal/swarmweave/internal/step"
 
 type side int
 
@@ -34,6 +30,7 @@ type cell struct {
 	wanted                           Trace
 
 	phase    phase
+	lane     laneKind
 	input    Trace
 	data     []byte // for the trainer's next task
 	hasAsked bool   // for the parcel that the phase lacks
@@ -153,7 +150,7 @@ func (s *sheet) dropPass(c *cell) {
 		s.endTrip(c)
 	}
 	if c.phase == hasInput || c.phase == hasGradient {
-		s.ready = slices.DeleteFunc(s.ready, func(other *cell) bool { return other == c })
+		s.dequeue(c)
 	}
 	c.phase, c.input, c.data, c.hasAsked = idle, Trace{}, nil, false
 }

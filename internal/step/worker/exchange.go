@@ -73,7 +73,7 @@ func (r Request) Without(p Parcel) Request {
 	case r.Route != Route{p.Key, p.To, p.From}:
 	case p.IsGradient:
 		r.Gradients = slices.DeleteFunc(slices.Clone(r.Gradients), func(g Wanted) bool { return g == Wanted{p.source, p.Trace} })
-	default:
+	case r.Outputs.Has(p.source):
 		r.Outputs = slices.Clone(r.Outputs)
 		r.Outputs.Remove(p.source)
 	}
@@ -91,7 +91,7 @@ type Slot struct {
 // Expects reports whether the worker has asked a neighbour for a parcel, and still lacks it. Others need not be read.
 func (w *Worker) Expects(slot Slot, from step.Worker) bool {
 	return slices.ContainsFunc(w.sheets, func(s *sheet) bool {
-		c := s.cells[slot.Cell]
+		c := s.cell(slot.Cell)
 		return s.Entry == slot.Entry && c != nil && c.hasAsked && c.awaited().Worker == from && slot.IsGradient == (c.phase != idle)
 	})
 }
@@ -99,7 +99,7 @@ func (w *Worker) Expects(slot Slot, from step.Worker) bool {
 // Waiting counts the parcels that wait for the trainer, and those of them that are one neighbour's activations in one step.
 func (w *Worker) Waiting(entry uint64, from step.Worker) (all, its int) {
 	for _, s := range w.sheets {
-		for _, c := range s.ready {
+		for _, c := range slices.Concat(s.ready[onDemand], s.ready[fromParcel]) {
 			if c.data == nil {
 				continue
 			}
@@ -121,19 +121,15 @@ func (w *Worker) Outbox() ([]Request, []Parcel) {
 
 // Request takes a neighbour's request.
 func (w *Worker) Request(r Request) {
-	s, isWhole := w.sheet(r.Key, r.To.Number), true
-	find := func(number int, side side) *cell {
-		c := s.cellBeside(r.Route, number, side)
-		isWhole = isWhole && c != nil
-		return c
-	}
+	s := w.sheet(r.Key, r.To.Number)
 	var asked []*cell
-	for number := range r.Outputs.All() {
-		if c := find(number, after); c != nil {
-			asked = append(asked, c)
-		}
+	if s != nil {
+		asked = slices.DeleteFunc(slices.Clone(s.inTurn), func(c *cell) bool {
+			return !r.Outputs.Has(c.number) || s.cellBeside(r.Route, c.number, after) == nil
+		})
 	}
-	gradients := slices.DeleteFunc(slices.Clone(r.Gradients), func(g Wanted) bool { return find(g.Cell, before) == nil })
+	gradients := slices.DeleteFunc(slices.Clone(r.Gradients), func(g Wanted) bool { return s.cellBeside(r.Route, g.Cell, before) == nil })
+	isWhole := len(asked) == r.Outputs.CountWithout() && len(gradients) == len(r.Gradients)
 	if !isWhole && r.Version > w.version {
 		if len(w.early) < mostEarly {
 			w.early = append(w.early, r)
@@ -141,8 +137,10 @@ func (w *Worker) Request(r Request) {
 		return
 	}
 	for _, c := range asked {
-		c.isOutputWanted = true
-		s.advance(c)
+		if !c.isOutputWanted {
+			c.isOutputWanted = true
+			s.advance(c)
+		}
 	}
 	for _, g := range gradients {
 		c := s.cells[g.Cell]
@@ -195,7 +193,7 @@ func (w *Worker) IsWanted(p Parcel) bool {
 // Mislaid says that the stash cannot give a parcel back. The request for it is then answered by passes.
 func (w *Worker) Mislaid(p Parcel) {
 	s := w.sheet(p.Key, p.From.Number)
-	if s == nil || s.cells[p.source] == nil {
+	if s == nil || s.cell(p.source) == nil {
 		return
 	}
 	c := s.cells[p.source]
@@ -215,8 +213,8 @@ func (w *Worker) Mislaid(p Parcel) {
 
 func (w *Worker) eachAwaiting(peer uint64, do func(*sheet, *cell)) {
 	for _, s := range w.sheets {
-		for number := range s.Holds.All() {
-			if c := s.cells[number]; c != nil && c.hasAsked && c.awaited().Peer == peer {
+		for _, c := range s.inTurn {
+			if c.hasAsked && c.awaited().Peer == peer {
 				do(s, c)
 				s.advance(c)
 			}
@@ -237,7 +235,7 @@ func (w *Worker) AwaitedIn(key step.Key, seat int) []uint64 {
 
 func awaitedBy(sheets ...*sheet) (peers []uint64) {
 	for _, s := range sheets {
-		for _, c := range s.cells {
+		for _, c := range s.inTurn {
 			if c.hasAsked && !slices.Contains(peers, c.awaited().Peer) {
 				peers = append(peers, c.awaited().Peer)
 			}
@@ -253,7 +251,7 @@ func (s *sheet) cellBeside(route Route, number int, side side) *cell {
 	if s == nil || route.To != s.Seat || route.From.Number == 0 {
 		return nil
 	}
-	if c := s.cells[number]; c != nil && c.beside[side] == route.From {
+	if c := s.cell(number); c != nil && c.beside[side] == route.From {
 		return c
 	}
 	return nil

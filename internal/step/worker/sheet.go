@@ -11,8 +11,9 @@ import (
 type sheet struct {
 	step.Assignment
 	worker *Worker
-	cells  map[int]*cell // those that it holds
-	ready  []*cell       // for the trainer, the next last
+	cells  []*cell // by number, and nil unless it holds them
+	inTurn []*cell // those, in the order in which all stages take them
+	ready  [lanes]lane
 
 	// sum has the counted cells that are in no contribution yet, and cut those of the one that the trainer is making.
 	counted, sum, cut step.Set
@@ -35,64 +36,79 @@ func (s *sheet) follow(a step.Assignment) {
 	if a.Granted != s.Granted {
 		s.yielded, s.leftOut, s.rejected = nil, nil, nil
 	}
+	held := s.Holds
 	s.Assignment = a
 	if s.hasFailed {
 		return
 	}
-	beside := map[int]*[2]step.Seat{}
-	for number := range a.Holds.All() {
-		beside[number] = new([2]step.Seat)
-		if s.cells[number] == nil {
-			c := &cell{number: number}
-			c.position, c.microbatch = a.Place(a.Stage, number)
-			s.cells[number] = c
-		}
+	if !slices.Equal(held, a.Holds) {
+		s.takeUp()
 	}
-	for side, links := range [...][]step.Link{before: a.Before, after: a.After} {
-		for _, link := range links {
-			for number := range link.Cells.Intersect(a.Holds).All() {
-				beside[number][side] = link.Seat
-			}
-		}
-	}
-	for number, c := range s.cells {
-		if beside[number] == nil {
-			s.remove(c)
-			continue
-		}
-		c.meet(before, beside[number][before])
-		c.meet(after, beside[number][after])
-	}
+	s.meetAll(before, a.Before)
+	s.meetAll(after, a.After)
 	s.advanceAll()
+}
+
+// takeUp makes the cells that the seat has come to hold, and removes those that it no longer does.
+func (s *sheet) takeUp() {
+	for _, c := range s.inTurn {
+		if !s.Holds.Has(c.number) {
+			s.remove(c)
+		}
+	}
+	s.cells = append(s.cells, make([]*cell, max(0, s.Width(s.Stage)-len(s.cells)))...)
+	s.inTurn = s.inTurn[:0]
+	for _, number := range s.InTurn(s.Holds) {
+		if s.cells[number] == nil {
+			s.cells[number] = &cell{number: number}
+			s.cells[number].position, s.cells[number].microbatch = s.Place(s.Stage, number)
+		}
+		s.inTurn = append(s.inTurn, s.cells[number])
+	}
+}
+
+// meetAll gives each cell its neighbour on one side, or none.
+func (s *sheet) meetAll(side side, links []step.Link) {
+	alone := slices.Clone(s.Holds)
+	for _, link := range links {
+		for number := range link.Cells.Intersect(alone).All() {
+			s.cells[number].meet(side, link.Seat)
+		}
+		alone.RemoveAll(link.Cells)
+	}
+	for number := range alone.All() {
+		s.cells[number].meet(side, step.Seat{})
+	}
+}
+
+// cell returns nil for one that the seat does not hold.
+func (s *sheet) cell(number int) *cell {
+	if number < 0 || number >= len(s.cells) {
+		return nil
+	}
+	return s.cells[number]
 }
 
 // remove is for a cell that was yielded, so it has no pass.
 func (s *sheet) remove(c *cell) {
 	s.keep(c, before, kept{})
 	s.keep(c, after, kept{})
-	delete(s.cells, c.number)
+	s.cells[c.number] = nil
 }
 
+// advanceAll fills the lanes anew, each from its front, as to insert or remove many cells one by one would take too long.
 func (s *sheet) advanceAll() {
-	if s.hasFailed {
-		return
-	}
-	for number := range s.Holds.All() {
-		s.advance(s.cells[number])
+	s.ready = [lanes]lane{}
+	for _, c := range s.inTurn {
+		c.lane = noLane
+		s.advance(c)
 	}
 }
 
 // lacks reports whether a cell's next backward pass counts.
 func (s *sheet) lacks(c *cell) bool { return s.Owes.Has(c.number) && !s.counted.Has(c.number) }
 
-func (s *sheet) hasGraphs() bool {
-	for _, c := range s.cells {
-		if c.hasGraph() {
-			return true
-		}
-	}
-	return false
-}
+func (s *sheet) hasGraphs() bool { return slices.ContainsFunc(s.inTurn, (*cell).hasGraph) }
 
 func (s *sheet) isClosed() bool { return s.worker.isLeaving || s.Entry <= s.worker.closedThrough }
 
@@ -107,28 +123,16 @@ func (s *sheet) fail(refused step.Set) {
 	s.hasFailed, s.worker.hasNews = true, true
 	s.refused.AddAll(refused)
 	s.addKept(-s.keptBytes)
-	s.cells, s.ready, s.underWay = nil, nil, 0
-}
-
-// mayBegin reports whether a cell that is ready need not wait for the window.
-func (s *sheet) mayBegin(c *cell, hasRoom bool) bool { return hasRoom || !s.wouldLead(c) }
-
-func (s *sheet) wouldLead(c *cell) bool {
-	return c.phase == hasInput && !c.isGradientWanted && s.lacks(c)
+	s.cells, s.inTurn, s.ready, s.underWay = nil, nil, [lanes]lane{}, 0
 }
 
 func (s *sheet) account(hasRoom bool) step.Account {
-	queued := s.running
-	for _, c := range s.ready {
-		if s.mayBegin(c, hasRoom) {
-			queued++
-		}
-	}
+	queued := s.running + s.countReady(hasRoom)
 	if s.isDue() || s.cut != nil {
 		queued++
 	}
 	begun := 0
-	for _, c := range s.cells {
+	for _, c := range s.inTurn {
 		if s.lacks(c) && (c.isBegun || (c.position > 0 && c.phase != idle)) {
 			begun++
 		}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/assert"
@@ -105,11 +104,9 @@ func (w *Worker) NextFor(ability func(step.Key) Ability) (Task, bool) {
 			}
 			continue
 		}
-		for i, c := range slices.Backward(s.ready) {
-			if s.mayBegin(c, underWay < w.Window) {
-				s.ready = slices.Delete(s.ready, i, i+1)
-				return s.begin(c), true
-			}
+		if c := s.nextReady(underWay < w.Window); c != nil {
+			s.dequeue(c)
+			return s.begin(c), true
 		}
 	}
 	return Task{}, false
@@ -149,7 +146,7 @@ func (s *sheet) hasOpenSum() bool { return !s.hasFailed && (s.sum != nil || s.co
 // as two uploads each cost more than that (journal/532-what-a-death-costs.md).
 func (s *sheet) isDue() bool {
 	mayClose := !s.worker.Once || s.Complete || s.isClosed()
-	return s.sum != nil && mayClose && s.Owes.CountWithout(s.counted, s.yielded) == 0
+	return s.sum != nil && mayClose && s.Owes.IsWithin(s.counted, s.yielded)
 }
 
 func (s *sheet) contribute() Task {
@@ -161,15 +158,6 @@ func (s *sheet) contribute() Task {
 		s.advanceAll()
 	}
 	return Task{Kind: Contribute, Key: s.Key, Seat: s.Seat.Number, Serial: w.serial}
-}
-
-func (s *sheet) enqueue(c *cell) {
-	i, isThere := slices.BinarySearchFunc(s.ready, c, func(a, b *cell) int {
-		return cmp.Or(cmp.Compare(step.Rank(b.microbatch), step.Rank(a.microbatch)), cmp.Compare(a.number, b.number))
-	})
-	if !isThere {
-		s.ready = slices.Insert(s.ready, i, c)
-	}
 }
 
 func (s *sheet) task(kind Kind, c *cell) Task {
@@ -261,6 +249,6 @@ func (s *sheet) finish(task Task, result Result) {
 	if task.Counts {
 		s.counted.Add(c.number)
 		s.sum.Add(c.number)
-		s.worker.hasNews = s.worker.hasNews || s.Owes.CountWithout(s.counted) == 0
+		s.worker.hasNews = s.worker.hasNews || s.Owes.IsWithin(s.counted)
 	}
 }

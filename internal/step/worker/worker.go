@@ -71,7 +71,7 @@ func (w *Worker) Obey(order step.Order) {
 	for _, a := range order.Steps {
 		i := slices.IndexFunc(old, func(s *sheet) bool { return s.Key == a.Key && s.Seat == a.Seat })
 		if i < 0 {
-			w.sheets = append(w.sheets, &sheet{worker: w, cells: map[int]*cell{}})
+			w.sheets = append(w.sheets, &sheet{worker: w})
 		} else {
 			w.sheets, old = append(w.sheets, old[i]), slices.Delete(old, i, i+1)
 		}
@@ -127,7 +127,7 @@ func (w *Worker) Works(key step.Key, seat int) bool { return w.sheet(key, seat) 
 // NeedsTrainer reports whether a seat has anything in its trainer, or for it. If not, the trainer may go at no loss.
 func (w *Worker) NeedsTrainer(key step.Key, seat int) bool {
 	s := w.sheet(key, seat)
-	return s != nil && (s.sum != nil || s.cut != nil || s.running > 0 || len(s.ready) > 0 || s.hasGraphs())
+	return s != nil && (s.sum != nil || s.cut != nil || s.running > 0 || s.countReady(true) > 0 || s.hasGraphs())
 }
 
 // HasStake reports whether the worker has counted cells that an open step relies on.

@@ -66,3 +66,37 @@ func TestRequestsThatComeBeforeTheOrderAreHeldWithinABound(t *testing.T) {
 		t.Fatalf("it sends %+v, and holds %d", parcels, len(w.early))
 	}
 }
+
+// It would take hours if any event looked at all the cells that wait, so the test needs no clock.
+func TestAMillionMicrobatchesPassInTurnAndHalfAreShed(t *testing.T) {
+	t.Parallel()
+	const microbatches, done = 1_000_000, 20_000
+	var all, half step.Set
+	all.AddRange(0, microbatches)
+	half.AddRange(0, microbatches/2)
+	o, w := order(1), New(me.Worker, Config{})
+	a := &o.Steps[0]
+	a.Microbatches, a.Holds, a.Owes, a.After = microbatches, all, all, []step.Link{{Seat: next, Cells: all}}
+	w.Obey(o)
+	a.Shed = half
+	w.Obey(o)
+	last := uint32(0)
+	for range done {
+		task, _ := w.Next(0)
+		if half.Has(task.Cell) || step.Rank(task.Cell) < last {
+			t.Fatalf("cell %d is shed, or out of turn", task.Cell)
+		}
+		last = step.Rank(task.Cell)
+		w.Done(task, Result{IsRepeatable: true})
+		if other, exists := w.Next(0); exists {
+			t.Fatalf("%+v is beyond the window", other)
+		}
+		w.Waiting(key.Entry, next.Worker)
+		w.Receive(Parcel{Route: Route{key, next, me}, Cell: task.Cell, IsGradient: true})
+		task, _ = w.Next(0)
+		w.Done(task, Result{})
+	}
+	if account := w.Report().Steps[0]; account.Counted.CountWithout() != done || half.CountWithout(account.Yielded) > 0 {
+		t.Fatalf("it has counted %d, and yielded %d", account.Counted.CountWithout(), account.Yielded.CountWithout())
+	}
+}
