@@ -29,6 +29,20 @@ func (w *world) churn() {
 	})
 }
 
+// dip has uplinks fall 2 to 20 times, for 5 to 40 s.
+func (w *world) dip() {
+	if w.DipsPercent == 0 {
+		return
+	}
+	w.after(w.fate.ExpFloat64()*60*100/w.DipsPercent/float64(len(w.slots)), func() {
+		n, times, forS := w.slots[w.fate.IntN(len(w.slots))], 2*math.Pow(10, w.fate.Float64()), 5*math.Pow(8, w.fate.Float64())
+		w.say("DIP of %s, %.0f times for %.0f s", n, times, forS)
+		n.up = bytesOf(n.UpMbit) / times
+		w.after(forS, func() { n.up = bytesOf(n.UpMbit) })
+		w.dip()
+	})
+}
+
 // canSpare stands in for the planner, which would move somebody to a stage that has nobody left.
 func (w *world) canSpare(n *node) bool {
 	works := func(other *node) bool {

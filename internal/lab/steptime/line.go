@@ -12,7 +12,8 @@ import (
 // A downlink's buffer holds so much, and an upload has the uplink for at least so long at a time.
 const bufferS, sliceS = 0.1, 0.02
 
-const leastUploadShare = 0.43
+// An upload through a line that has fallen is cut to fit, as a round would recode it or have it redone.
+const leastUploadShare, longestUploadS = 0.43, 2
 
 // A line loses nothing. Its uplink sends the oldest parcel whose path and receiver have room, and gives an upload half of its time,
 // or with overlap at most what its rate leaves. A later contribution is folded into the one before, and the upload begins anew.
@@ -119,6 +120,7 @@ func (n *node) sendSlice() {
 	if w.Depth > 1 {
 		share = max(leastUploadShare, 1-float64(n.work.Rate)*w.lineS(n.believed))
 	}
+	u.bytes = min(u.bytes, max(longestUploadS*n.up, w.partBytes(n.believed.up)*n.up/n.believed.up))
 	bytes := min(u.bytes, max(sliceS, n.owedS)*n.up)
 	u.bytes, u.readyAt, n.owedS = u.bytes-bytes, w.now+bytes/n.up/share, 0
 	if u.bytes > 0 {

@@ -20,6 +20,7 @@ var (
 	noFaults  = flag.Bool("no-faults", false, "leave the scenario's list of faults out")
 	leastUp   = flag.Float64("least-up", 0, "slower uplinks rest, in Mbit/s")
 	misjudged = flag.Float64("misjudged", 0.05, "the share by which a trainer's speed may be misjudged")
+	dips      = flag.Float64("dips", 0, "per cent of the uplinks that fall in a minute, unannounced")
 	traces    = flag.Bool("events", false, "print the faults, repairs and steps")
 )
 
@@ -42,7 +43,7 @@ func TestScenario(t *testing.T) {
 			if *noFaults {
 				s.Faults = nil
 			}
-			t.Log(run(t, Setup{Scenario: s, Depth: cmp.Or(*depth, depthOf(s)), LeastUpMbit: *leastUp, Misjudged: *misjudged}))
+			t.Log(run(t, Setup{Scenario: s, Depth: cmp.Or(*depth, depthOf(s)), LeastUpMbit: *leastUp, Misjudged: *misjudged, DipsPercent: *dips}))
 		})
 	}
 }

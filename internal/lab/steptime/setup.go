@@ -37,6 +37,8 @@ type Setup struct {
 	LeastUpMbit float64
 	// Misjudged is how far a peer's word on its trainer's speed is off, at most, as a share.
 	Misjudged float64
+	// DipsPercent of the uplinks fall in each minute, unknown to their peers, as when they serve a fetch or a household uploads.
+	DipsPercent float64
 }
 
 // A machine is a volunteer's, in bytes a second.

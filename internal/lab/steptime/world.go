@@ -47,6 +47,7 @@ func Run(setup Setup, log io.Writer) (Result, error) {
 	}
 	w.elect()
 	w.churn()
+	w.dip()
 	for w.decided < uint64(w.Work.Rounds) {
 		next, _ := heap.Pop(&w.agenda).(*event)
 		if w.now = next.at; w.now-w.decidedAt > longestS {
