@@ -255,8 +255,10 @@ type Status struct {
 	// CountedSteps are those with this peer in their average since it started, and CountedWeight is its weight in them all.
 	CountedSteps  uint64  `json:"counted_steps"`
 	CountedWeight float64 `json:"counted_weight"`
-	// TrainerAwayS is how long ago a trainer's last call ended, but for status. It is 0 before the first, during one, and after Last.
-	TrainerAwayS float64 `json:"trainer_away_s,omitempty"`
+	// TrainerAwayS is how long ago a trainer's last call ended, but for status. It is 0 before the first, and after Last.
+	// During one it is 0, or for how long the trainer has owed an answer. With TrainerSilent, it has not even said that it is alive for so long.
+	TrainerAwayS  float64 `json:"trainer_away_s,omitempty"`
+	TrainerSilent bool    `json:"trainer_silent,omitempty"`
 	// TrainerMissedSteps have committed in its stage since its last call.
 	TrainerMissedSteps uint64 `json:"trainer_missed_steps,omitempty"`
 	// AwaitsTrainer says that no trainer has made a call yet, but for status.

@@ -608,7 +608,9 @@ type WorkReport struct {
 	// It has been told to leave, and stays only to finish what it has begun.
 	Leaving bool `protobuf:"varint,9,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// By how much its trainer's task has outlasted all that it has lately needed.
-	OverdueS      float32 `protobuf:"fixed32,10,opt,name=overdue_s,json=overdueS,proto3" json:"overdue_s,omitempty"`
+	OverdueS float32 `protobuf:"fixed32,10,opt,name=overdue_s,json=overdueS,proto3" json:"overdue_s,omitempty"`
+	// Absent from a peer of protocol 10.
+	Pulse         *Pulse `protobuf:"bytes,1110,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +715,82 @@ func (x *WorkReport) GetOverdueS() float32 {
 	return 0
 }
 
+func (x *WorkReport) GetPulse() *Pulse {
+	if x != nil {
+		return x.Pulse
+	}
+	return nil
+}
+
+// A Pulse is what a peer says of its worker's pace, as in step.Pulse.
+type Pulse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         uint64                 `protobuf:"varint,1,opt,name=moves,proto3" json:"moves,omitempty"`
+	Busy          bool                   `protobuf:"varint,2,opt,name=busy,proto3" json:"busy,omitempty"`
+	Between       bool                   `protobuf:"varint,3,opt,name=between,proto3" json:"between,omitempty"`
+	QuietMs       uint32                 `protobuf:"varint,4,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulse) Reset() {
+	*x = Pulse{}
+	mi := &file_swarmweave_v1_step_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulse) ProtoMessage() {}
+
+func (x *Pulse) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_step_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
+func (*Pulse) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Pulse) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *Pulse) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
+func (x *Pulse) GetBetween() bool {
+	if x != nil {
+		return x.Between
+	}
+	return false
+}
+
+func (x *Pulse) GetQuietMs() uint32 {
+	if x != nil {
+		return x.QuietMs
+	}
+	return 0
+}
+
 // An Ask is a trainer's request for a step's microbatches, or for their end.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +815,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +827,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +840,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ask) GetStep() uint64 {
@@ -842,7 +920,7 @@ type Contribution struct {
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +932,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +945,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Contribution) GetLife() uint64 {
@@ -917,6 +995,7 @@ type SeatAccount struct {
 	LeftOut       []uint32               `protobuf:"varint,7,rep,packed,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	Rejected      []*Share               `protobuf:"bytes,8,rep,name=rejected,proto3" json:"rejected,omitempty"`
 	Queued        uint32                 `protobuf:"varint,9,opt,name=queued,proto3" json:"queued,omitempty"`
+	OnOthers      uint32                 `protobuf:"varint,1110,opt,name=on_others,json=onOthers,proto3" json:"on_others,omitempty"`
 	Begun         uint32                 `protobuf:"varint,15,opt,name=begun,proto3" json:"begun,omitempty"`
 	Closed        bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	Failed        bool                   `protobuf:"varint,11,opt,name=failed,proto3" json:"failed,omitempty"`
@@ -931,7 +1010,7 @@ type SeatAccount struct {
 
 func (x *SeatAccount) Reset() {
 	*x = SeatAccount{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1022,7 @@ func (x *SeatAccount) String() string {
 func (*SeatAccount) ProtoMessage() {}
 
 func (x *SeatAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1035,7 @@ func (x *SeatAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatAccount.ProtoReflect.Descriptor instead.
 func (*SeatAccount) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SeatAccount) GetKey() *StepKey {
@@ -1022,6 +1101,13 @@ func (x *SeatAccount) GetQueued() uint32 {
 	return 0
 }
 
+func (x *SeatAccount) GetOnOthers() uint32 {
+	if x != nil {
+		return x.OnOthers
+	}
+	return 0
+}
+
 func (x *SeatAccount) GetBegun() uint32 {
 	if x != nil {
 		return x.Begun
@@ -1075,7 +1161,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1173,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1186,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Share) GetSeat() uint32 {
@@ -1131,7 +1217,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1229,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1242,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetKey() *StepKey {
@@ -1205,7 +1291,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1303,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1316,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trace) GetSeat() uint32 {
@@ -1260,7 +1346,7 @@ type ParcelRequest struct {
 
 func (x *ParcelRequest) Reset() {
 	*x = ParcelRequest{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1358,7 @@ func (x *ParcelRequest) String() string {
 func (*ParcelRequest) ProtoMessage() {}
 
 func (x *ParcelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1371,7 @@ func (x *ParcelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelRequest.ProtoReflect.Descriptor instead.
 func (*ParcelRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ParcelRequest) GetRoute() *Route {
@@ -1333,7 +1419,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1431,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1444,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Note) GetNumber() uint64 {
@@ -1412,7 +1498,7 @@ type ParcelHead struct {
 
 func (x *ParcelHead) Reset() {
 	*x = ParcelHead{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1510,7 @@ func (x *ParcelHead) String() string {
 func (*ParcelHead) ProtoMessage() {}
 
 func (x *ParcelHead) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1523,7 @@ func (x *ParcelHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelHead.ProtoReflect.Descriptor instead.
 func (*ParcelHead) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ParcelHead) GetRoute() *Route {
@@ -1486,7 +1572,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1584,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1597,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetNumber() uint64 {
@@ -1542,7 +1628,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1640,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1653,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Repair) GetId() uint64 {
@@ -1611,7 +1697,7 @@ type Assignment_Link struct {
 
 func (x *Assignment_Link) Reset() {
 	*x = Assignment_Link{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1709,7 @@ func (x *Assignment_Link) String() string {
 func (*Assignment_Link) ProtoMessage() {}
 
 func (x *Assignment_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1763,7 @@ type ParcelRequest_Gradient struct {
 
 func (x *ParcelRequest_Gradient) Reset() {
 	*x = ParcelRequest_Gradient{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1775,7 @@ func (x *ParcelRequest_Gradient) String() string {
 func (*ParcelRequest_Gradient) ProtoMessage() {}
 
 func (x *ParcelRequest_Gradient) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1788,7 @@ func (x *ParcelRequest_Gradient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelRequest_Gradient.ProtoReflect.Descriptor instead.
 func (*ParcelRequest_Gradient) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ParcelRequest_Gradient) GetCell() uint32 {
@@ -1730,7 +1816,7 @@ type Entry_Seating struct {
 
 func (x *Entry_Seating) Reset() {
 	*x = Entry_Seating{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1828,7 @@ func (x *Entry_Seating) String() string {
 func (*Entry_Seating) ProtoMessage() {}
 
 func (x *Entry_Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1841,7 @@ func (x *Entry_Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Seating.ProtoReflect.Descriptor instead.
 func (*Entry_Seating) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 0}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Entry_Seating) GetId() uint64 {
@@ -1794,7 +1880,7 @@ type Entry_Fence struct {
 
 func (x *Entry_Fence) Reset() {
 	*x = Entry_Fence{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1892,7 @@ func (x *Entry_Fence) String() string {
 func (*Entry_Fence) ProtoMessage() {}
 
 func (x *Entry_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1905,7 @@ func (x *Entry_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Fence.ProtoReflect.Descriptor instead.
 func (*Entry_Fence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 1}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *Entry_Fence) GetSeat() uint32 {
@@ -1875,7 +1961,7 @@ type Entry_Abort struct {
 
 func (x *Entry_Abort) Reset() {
 	*x = Entry_Abort{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1973,7 @@ func (x *Entry_Abort) String() string {
 func (*Entry_Abort) ProtoMessage() {}
 
 func (x *Entry_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1986,7 @@ func (x *Entry_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abort.ProtoReflect.Descriptor instead.
 func (*Entry_Abort) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 2}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16, 2}
 }
 
 func (x *Entry_Abort) GetCause() string {
@@ -1944,7 +2030,7 @@ type Entry_Record struct {
 
 func (x *Entry_Record) Reset() {
 	*x = Entry_Record{}
-	mi := &file_swarmweave_v1_step_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2042,7 @@ func (x *Entry_Record) String() string {
 func (*Entry_Record) ProtoMessage() {}
 
 func (x *Entry_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_step_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_step_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2055,7 @@ func (x *Entry_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Record.ProtoReflect.Descriptor instead.
 func (*Entry_Record) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{15, 3}
+	return file_swarmweave_v1_step_proto_rawDescGZIP(), []int{16, 3}
 }
 
 func (x *Entry_Record) GetKey() *StepKey {
@@ -2099,7 +2185,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\vhop_address\x18\x03 \x01(\tR\n" +
 	"hopAddress\x12!\n" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x12\x19\n" +
-	"\bseal_key\x18\x05 \x01(\fR\asealKey\"\xab\x02\n" +
+	"\bseal_key\x18\x05 \x01(\fR\asealKey\"\xd8\x02\n" +
 	"\n" +
 	"WorkReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
@@ -2112,7 +2198,13 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\bseal_key\x18\b \x01(\fR\asealKey\x12\x18\n" +
 	"\aleaving\x18\t \x01(\bR\aleaving\x12\x1b\n" +
 	"\toverdue_s\x18\n" +
-	" \x01(\x02R\boverdueS\"\x8a\x02\n" +
+	" \x01(\x02R\boverdueS\x12+\n" +
+	"\x05pulse\x18\xd6\b \x01(\v2\x14.swarmweave.v1.PulseR\x05pulse\"f\n" +
+	"\x05Pulse\x12\x14\n" +
+	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x12\n" +
+	"\x04busy\x18\x02 \x01(\bR\x04busy\x12\x18\n" +
+	"\abetween\x18\x03 \x01(\bR\abetween\x12\x19\n" +
+	"\bquiet_ms\x18\x04 \x01(\rR\aquietMs\"\x8a\x02\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x17\n" +
 	"\x04base\x18\x02 \x01(\x04H\x00R\x04base\x88\x01\x01\x12\x14\n" +
@@ -2129,7 +2221,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05cells\x18\x04 \x03(\rR\x05cells\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x01R\x06weight\"\xf2\x03\n" +
+	"\x06weight\x18\x05 \x01(\x01R\x06weight\"\x90\x04\n" +
 	"\vSeatAccount\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x18\n" +
@@ -2139,7 +2231,8 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\ayielded\x18\x06 \x03(\rR\ayielded\x12\x19\n" +
 	"\bleft_out\x18\a \x03(\rR\aleftOut\x120\n" +
 	"\brejected\x18\b \x03(\v2\x14.swarmweave.v1.ShareR\brejected\x12\x16\n" +
-	"\x06queued\x18\t \x01(\rR\x06queued\x12\x14\n" +
+	"\x06queued\x18\t \x01(\rR\x06queued\x12\x1c\n" +
+	"\ton_others\x18\xd6\b \x01(\rR\bonOthers\x12\x14\n" +
 	"\x05begun\x18\x0f \x01(\rR\x05begun\x12\x16\n" +
 	"\x06closed\x18\n" +
 	" \x01(\bR\x06closed\x12\x16\n" +
@@ -2236,7 +2329,7 @@ func file_swarmweave_v1_step_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_step_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_swarmweave_v1_step_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_swarmweave_v1_step_proto_goTypes = []any{
 	(Fault)(0),                     // 0: swarmweave.v1.Fault
 	(*StepKey)(nil),                // 1: swarmweave.v1.StepKey
@@ -2245,67 +2338,69 @@ var file_swarmweave_v1_step_proto_goTypes = []any{
 	(*Assignment)(nil),             // 4: swarmweave.v1.Assignment
 	(*Neighbour)(nil),              // 5: swarmweave.v1.Neighbour
 	(*WorkReport)(nil),             // 6: swarmweave.v1.WorkReport
-	(*Ask)(nil),                    // 7: swarmweave.v1.Ask
-	(*Contribution)(nil),           // 8: swarmweave.v1.Contribution
-	(*SeatAccount)(nil),            // 9: swarmweave.v1.SeatAccount
-	(*Share)(nil),                  // 10: swarmweave.v1.Share
-	(*Route)(nil),                  // 11: swarmweave.v1.Route
-	(*Trace)(nil),                  // 12: swarmweave.v1.Trace
-	(*ParcelRequest)(nil),          // 13: swarmweave.v1.ParcelRequest
-	(*Note)(nil),                   // 14: swarmweave.v1.Note
-	(*ParcelHead)(nil),             // 15: swarmweave.v1.ParcelHead
-	(*Entry)(nil),                  // 16: swarmweave.v1.Entry
-	(*Repair)(nil),                 // 17: swarmweave.v1.Repair
-	(*Assignment_Link)(nil),        // 18: swarmweave.v1.Assignment.Link
-	(*ParcelRequest_Gradient)(nil), // 19: swarmweave.v1.ParcelRequest.Gradient
-	(*Entry_Seating)(nil),          // 20: swarmweave.v1.Entry.Seating
-	(*Entry_Fence)(nil),            // 21: swarmweave.v1.Entry.Fence
-	(*Entry_Abort)(nil),            // 22: swarmweave.v1.Entry.Abort
-	(*Entry_Record)(nil),           // 23: swarmweave.v1.Entry.Record
-	(*Pipeline)(nil),               // 24: swarmweave.v1.Pipeline
-	(*Sketch)(nil),                 // 25: swarmweave.v1.Sketch
-	(*Sighting)(nil),               // 26: swarmweave.v1.Sighting
+	(*Pulse)(nil),                  // 7: swarmweave.v1.Pulse
+	(*Ask)(nil),                    // 8: swarmweave.v1.Ask
+	(*Contribution)(nil),           // 9: swarmweave.v1.Contribution
+	(*SeatAccount)(nil),            // 10: swarmweave.v1.SeatAccount
+	(*Share)(nil),                  // 11: swarmweave.v1.Share
+	(*Route)(nil),                  // 12: swarmweave.v1.Route
+	(*Trace)(nil),                  // 13: swarmweave.v1.Trace
+	(*ParcelRequest)(nil),          // 14: swarmweave.v1.ParcelRequest
+	(*Note)(nil),                   // 15: swarmweave.v1.Note
+	(*ParcelHead)(nil),             // 16: swarmweave.v1.ParcelHead
+	(*Entry)(nil),                  // 17: swarmweave.v1.Entry
+	(*Repair)(nil),                 // 18: swarmweave.v1.Repair
+	(*Assignment_Link)(nil),        // 19: swarmweave.v1.Assignment.Link
+	(*ParcelRequest_Gradient)(nil), // 20: swarmweave.v1.ParcelRequest.Gradient
+	(*Entry_Seating)(nil),          // 21: swarmweave.v1.Entry.Seating
+	(*Entry_Fence)(nil),            // 22: swarmweave.v1.Entry.Fence
+	(*Entry_Abort)(nil),            // 23: swarmweave.v1.Entry.Abort
+	(*Entry_Record)(nil),           // 24: swarmweave.v1.Entry.Record
+	(*Pipeline)(nil),               // 25: swarmweave.v1.Pipeline
+	(*Sketch)(nil),                 // 26: swarmweave.v1.Sketch
+	(*Sighting)(nil),               // 27: swarmweave.v1.Sighting
 }
 var file_swarmweave_v1_step_proto_depIdxs = []int32{
 	4,  // 0: swarmweave.v1.WorkOrder.steps:type_name -> swarmweave.v1.Assignment
 	5,  // 1: swarmweave.v1.WorkOrder.neighbours:type_name -> swarmweave.v1.Neighbour
-	24, // 2: swarmweave.v1.WorkOrder.pipeline:type_name -> swarmweave.v1.Pipeline
+	25, // 2: swarmweave.v1.WorkOrder.pipeline:type_name -> swarmweave.v1.Pipeline
 	1,  // 3: swarmweave.v1.Assignment.key:type_name -> swarmweave.v1.StepKey
 	2,  // 4: swarmweave.v1.Assignment.shape:type_name -> swarmweave.v1.StepShape
-	18, // 5: swarmweave.v1.Assignment.before:type_name -> swarmweave.v1.Assignment.Link
-	18, // 6: swarmweave.v1.Assignment.after:type_name -> swarmweave.v1.Assignment.Link
-	24, // 7: swarmweave.v1.Assignment.pipeline:type_name -> swarmweave.v1.Pipeline
-	9,  // 8: swarmweave.v1.WorkReport.steps:type_name -> swarmweave.v1.SeatAccount
-	7,  // 9: swarmweave.v1.WorkReport.asks:type_name -> swarmweave.v1.Ask
-	25, // 10: swarmweave.v1.Ask.sketch:type_name -> swarmweave.v1.Sketch
-	1,  // 11: swarmweave.v1.SeatAccount.key:type_name -> swarmweave.v1.StepKey
-	8,  // 12: swarmweave.v1.SeatAccount.contributions:type_name -> swarmweave.v1.Contribution
-	10, // 13: swarmweave.v1.SeatAccount.rejected:type_name -> swarmweave.v1.Share
-	26, // 14: swarmweave.v1.SeatAccount.sightings:type_name -> swarmweave.v1.Sighting
-	1,  // 15: swarmweave.v1.Route.key:type_name -> swarmweave.v1.StepKey
-	11, // 16: swarmweave.v1.ParcelRequest.route:type_name -> swarmweave.v1.Route
-	19, // 17: swarmweave.v1.ParcelRequest.gradients:type_name -> swarmweave.v1.ParcelRequest.Gradient
-	13, // 18: swarmweave.v1.Note.requests:type_name -> swarmweave.v1.ParcelRequest
-	11, // 19: swarmweave.v1.ParcelHead.route:type_name -> swarmweave.v1.Route
-	12, // 20: swarmweave.v1.ParcelHead.trace:type_name -> swarmweave.v1.Trace
-	23, // 21: swarmweave.v1.Entry.records:type_name -> swarmweave.v1.Entry.Record
-	0,  // 22: swarmweave.v1.Repair.fault:type_name -> swarmweave.v1.Fault
-	12, // 23: swarmweave.v1.ParcelRequest.Gradient.trace:type_name -> swarmweave.v1.Trace
-	0,  // 24: swarmweave.v1.Entry.Fence.fault:type_name -> swarmweave.v1.Fault
-	8,  // 25: swarmweave.v1.Entry.Fence.spared:type_name -> swarmweave.v1.Contribution
-	1,  // 26: swarmweave.v1.Entry.Record.key:type_name -> swarmweave.v1.StepKey
-	2,  // 27: swarmweave.v1.Entry.Record.shape:type_name -> swarmweave.v1.StepShape
-	20, // 28: swarmweave.v1.Entry.Record.seats:type_name -> swarmweave.v1.Entry.Seating
-	21, // 29: swarmweave.v1.Entry.Record.fences:type_name -> swarmweave.v1.Entry.Fence
-	10, // 30: swarmweave.v1.Entry.Record.yields:type_name -> swarmweave.v1.Share
-	10, // 31: swarmweave.v1.Entry.Record.grants:type_name -> swarmweave.v1.Share
-	22, // 32: swarmweave.v1.Entry.Record.abort:type_name -> swarmweave.v1.Entry.Abort
-	22, // 33: swarmweave.v1.Entry.Record.doom:type_name -> swarmweave.v1.Entry.Abort
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 5: swarmweave.v1.Assignment.before:type_name -> swarmweave.v1.Assignment.Link
+	19, // 6: swarmweave.v1.Assignment.after:type_name -> swarmweave.v1.Assignment.Link
+	25, // 7: swarmweave.v1.Assignment.pipeline:type_name -> swarmweave.v1.Pipeline
+	10, // 8: swarmweave.v1.WorkReport.steps:type_name -> swarmweave.v1.SeatAccount
+	8,  // 9: swarmweave.v1.WorkReport.asks:type_name -> swarmweave.v1.Ask
+	7,  // 10: swarmweave.v1.WorkReport.pulse:type_name -> swarmweave.v1.Pulse
+	26, // 11: swarmweave.v1.Ask.sketch:type_name -> swarmweave.v1.Sketch
+	1,  // 12: swarmweave.v1.SeatAccount.key:type_name -> swarmweave.v1.StepKey
+	9,  // 13: swarmweave.v1.SeatAccount.contributions:type_name -> swarmweave.v1.Contribution
+	11, // 14: swarmweave.v1.SeatAccount.rejected:type_name -> swarmweave.v1.Share
+	27, // 15: swarmweave.v1.SeatAccount.sightings:type_name -> swarmweave.v1.Sighting
+	1,  // 16: swarmweave.v1.Route.key:type_name -> swarmweave.v1.StepKey
+	12, // 17: swarmweave.v1.ParcelRequest.route:type_name -> swarmweave.v1.Route
+	20, // 18: swarmweave.v1.ParcelRequest.gradients:type_name -> swarmweave.v1.ParcelRequest.Gradient
+	14, // 19: swarmweave.v1.Note.requests:type_name -> swarmweave.v1.ParcelRequest
+	12, // 20: swarmweave.v1.ParcelHead.route:type_name -> swarmweave.v1.Route
+	13, // 21: swarmweave.v1.ParcelHead.trace:type_name -> swarmweave.v1.Trace
+	24, // 22: swarmweave.v1.Entry.records:type_name -> swarmweave.v1.Entry.Record
+	0,  // 23: swarmweave.v1.Repair.fault:type_name -> swarmweave.v1.Fault
+	13, // 24: swarmweave.v1.ParcelRequest.Gradient.trace:type_name -> swarmweave.v1.Trace
+	0,  // 25: swarmweave.v1.Entry.Fence.fault:type_name -> swarmweave.v1.Fault
+	9,  // 26: swarmweave.v1.Entry.Fence.spared:type_name -> swarmweave.v1.Contribution
+	1,  // 27: swarmweave.v1.Entry.Record.key:type_name -> swarmweave.v1.StepKey
+	2,  // 28: swarmweave.v1.Entry.Record.shape:type_name -> swarmweave.v1.StepShape
+	21, // 29: swarmweave.v1.Entry.Record.seats:type_name -> swarmweave.v1.Entry.Seating
+	22, // 30: swarmweave.v1.Entry.Record.fences:type_name -> swarmweave.v1.Entry.Fence
+	11, // 31: swarmweave.v1.Entry.Record.yields:type_name -> swarmweave.v1.Share
+	11, // 32: swarmweave.v1.Entry.Record.grants:type_name -> swarmweave.v1.Share
+	23, // 33: swarmweave.v1.Entry.Record.abort:type_name -> swarmweave.v1.Entry.Abort
+	23, // 34: swarmweave.v1.Entry.Record.doom:type_name -> swarmweave.v1.Entry.Abort
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_step_proto_init() }
@@ -2316,14 +2411,14 @@ func file_swarmweave_v1_step_proto_init() {
 	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
-	file_swarmweave_v1_step_proto_msgTypes[6].OneofWrappers = []any{}
+	file_swarmweave_v1_step_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_step_proto_rawDesc), len(file_swarmweave_v1_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

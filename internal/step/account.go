@@ -12,9 +12,10 @@ type account struct {
 	contributions        []Contribution
 	yielded, leftOut     Set
 	// failed has the yields that it left out or rejected.
-	failed        Set
-	refused       Set
-	queued, begun int
+	failed                  Set
+	refused                 Set
+	queued, onOthers, begun int
+	had                     []Had
 
 	isHeard, isClosed, hasFailed, contradicts bool
 }
@@ -23,7 +24,7 @@ func (s *seat) hear(a Account) {
 	s.isHeard = true
 	s.isClosed = s.isClosed || a.Closed
 	s.hasFailed = s.hasFailed || a.Failed
-	s.queued, s.begun = a.Queued, a.Begun
+	s.queued, s.onOthers, s.begun, s.had = a.Queued, a.OnOthers, a.Begun, a.Had
 	s.counted.AddAll(a.Counted)
 	s.refused.AddAll(a.Refused.Intersect(s.holds))
 	for _, c := range a.Contributions {
@@ -57,6 +58,12 @@ func (s *seat) note(c Contribution) {
 
 // left counts the cells that the seat has yet to count, as far as is known.
 func (s *seat) left() int { return s.owes.CountWithout(s.counted) }
+
+// unsent counts those that are in none of its contributions, which a fence would void.
+func (s *seat) unsent() int { return s.owes.CountWithout(s.contributed) }
+
+// backlog counts the tasks and parcels that wait for nobody but the seat's own worker.
+func (s *seat) backlog() int { return max(0, s.queued-s.onOthers) }
 
 // offered has the cells that the seat has yielded, and still holds.
 func (s *seat) offered() Set { return s.yielded.Intersect(s.holds) }
@@ -95,12 +102,21 @@ func (s *Step) hearRejections(seat *seat, rejected Share) {
 	}
 }
 
-// hear takes the account of a seat that is not fenced.
-func (s *Step) hear(seat *seat, a Account) {
+// hear takes the account of a seat that is not fenced, and reports whether that shows progress.
+// A count has all of it but the contributions, and a worker without one is judged by all that can be seen.
+func (s *Step) hear(seat *seat, a Account, hasCount bool) (hasMoved bool) {
+	progress := func() int {
+		if hasCount {
+			return len(seat.contributions)
+		}
+		return len(seat.contributions) + seat.counted.CountWithout() + seat.hadFrom(anybody).count()
+	}
+	before, queued := progress(), seat.queued
 	seat.hear(a)
 	for _, rejected := range a.Rejected {
 		if a.Granted == seat.granted {
 			s.hearRejections(seat, rejected)
 		}
 	}
+	return progress() > before || (!hasCount && seat.queued < queued)
 }

@@ -72,7 +72,7 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 	c := &chaos{Rand: rand.New(rand.NewPCG(seed, 600)), t: t, sums: map[step.ID]*sum{}}
 	shape := step.Shape{Stages: 1 + c.IntN(3), Microbatches: 1 + c.IntN(6)}
 	shape.Ring = shape.Stages > 1 && c.IntN(3) == 0
-	c.shape, c.config = shape, step.Config{Depth: 1 + c.IntN(3), Patience: time.Hour}
+	c.shape, c.config = shape, step.Config{Depth: 1 + c.IntN(3)}
 	c.hasMasks, c.faults, c.pace = c.IntN(2) == 0, 1+c.IntN(40), time.Duration(c.IntN(3))*100*time.Millisecond
 	for stage := range shape.Stages {
 		for range 1 + c.IntN(3) {
@@ -256,6 +256,8 @@ func (l *leader) tick(ordersAll bool) {
 }
 
 func (l *leader) IsAwaited(step.Key) bool { return true }
+
+func (l *leader) Deadline(step.Key) time.Duration { return time.Hour }
 
 func (l *leader) Plan(number, decided uint64) (step.Key, step.Shape, bool) {
 	return step.Key{Step: number, Plan: number, Base: decided}, l.c.shape, l.lastStep == 0 || number <= l.lastStep

@@ -1,5 +1,7 @@
 package step
 
+import "time"
+
 // A Key names one try at a step. Work under two keys is never mixed.
 type Key struct {
 	Step, Plan uint64
@@ -82,6 +84,28 @@ type Report struct {
 	// Version is that of the order which it follows.
 	Version uint64
 	Steps   []Account
+	Pulse
+}
+
+// A Pulse is what a worker's peer says of its pace, through all steps.
+type Pulse struct {
+	// Moves rises with every pass and each chunk of a hand-in. While the trainer has nothing to do, it rises with each chunk of a parcel.
+	// It is 0 from a peer of protocol 10.
+	Moves uint64
+	// IsBusy says that the trainer has a task. IsBetween says that it has asked for no step since the last was decided,
+	// so it may be amid an update, a save or an evaluation.
+	IsBusy, IsBetween bool
+	// Quiet is for how long a trainer that says when it is alive has not.
+	Quiet time.Duration
+}
+
+// Parcels counts some of them.
+type Parcels struct{ Activations, Gradients int }
+
+// Had is what a seat's worker has had from a peer in one step.
+type Had struct {
+	From uint64
+	Parcels
 }
 
 // An Account is a seat's word on its assignment. Under one value of Granted it only grows.
@@ -99,8 +123,9 @@ type Account struct {
 	Rejected []Share
 	// Queued counts what waits for the worker itself: tasks for its trainer, to which its peer adds the parcels for its link.
 	// It tells a seat that is slow from those that wait for it. Begun counts the uncounted cells that have had an input or a pass.
-	// Only these two may shrink.
-	Queued, Begun int
+	// OnOthers counts those of the queued that wait for a neighbour's link. Only these three may shrink.
+	Queued, OnOthers, Begun int
+	Had                     []Had
 	// Closed says that it will run no more passes in this step.
 	Closed bool
 	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.

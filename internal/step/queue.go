@@ -12,8 +12,6 @@ import (
 type Config struct {
 	// Depth is how many steps may be open. A step's base is at most so many steps before it, so 1 is a run without overlap.
 	Depth int
-	// Patience is how long the oldest step may compute without getting further.
-	Patience time.Duration
 	// Forgo is the share of a stage's cells that it may do without, if a lost worker had counted them. It is off by default,
 	// as the step's gradient is then no longer that of one process. Set it to 0.1 only to race it against repair, over which
 	// it gains little (journal/532-what-a-death-costs.md).
@@ -31,6 +29,7 @@ type Queue struct {
 	proposal *Entry
 	ended    []Worker // whose assignments have ended, and who have not been told
 	limits   limits
+	paces    paces
 	tickedAt time.Time
 }
 
@@ -38,7 +37,7 @@ type Queue struct {
 // A new leader gives it that entry and all later ones, before anything else.
 func New(config Config, decided, oldest uint64) *Queue {
 	assert.That(config.Depth > 0 && oldest > 0, "the queue has room for a step, and entries count from 1")
-	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}, limits: limits{}}
+	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}, paces: paces{}, limits: limits{}}
 }
 
 // Oldest returns New's arguments for the next leader. Earlier entries may be deleted.
@@ -64,9 +63,6 @@ func (q *Queue) Needed() uint64 {
 	return left[0].key.Entry
 }
 
-// SetPatience replaces that of the config.
-func (q *Queue) SetPatience(patience time.Duration) { q.config.Patience = patience }
-
 // Cancel aborts the next step that has no outcome, whether it is open or not. Repeat it until that is proposed.
 func (q *Queue) Cancel(abort Abort) {
 	if len(q.open) > 0 {
@@ -91,12 +87,16 @@ func (q *Queue) Hear(report Report) {
 	if report.Version > q.version {
 		return
 	}
+	hasMoved := false
 	for _, account := range report.Steps {
 		if s := q.find(account.Key); s != nil {
 			if seat := s.seatOf(report.From); seat != nil && seat.Number == account.Seat {
-				s.hear(seat, account)
+				hasMoved = s.hear(seat, account, report.Moves > 0) || hasMoved
 			}
 		}
+	}
+	if p := q.paces[report.From]; p != nil {
+		p.hear(report.Pulse, hasMoved)
 	}
 }
 
@@ -168,6 +168,7 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 func (q *Queue) end(s *Step, r Record) (ended []*Step) {
 	assert.That(s == q.open[0], "steps are decided in order")
 	ended = []*Step{s}
+	q.paces.turn()
 	if r.Commit != nil {
 		s.endCommitted(r.Commit)
 	} else {
@@ -195,20 +196,19 @@ func (q *Queue) Tick(now time.Time, world World) {
 		return
 	}
 	entry, decided, open := Entry{Number: q.version + 1}, q.decided, len(q.open)
+	rosters := q.watch(passed, world)
 	for i, s := range q.open {
-		believed, rounds := world.Roster(s.key), s.hearRounds(world)
+		believed, rounds := q.paces.sift(s, rosters[i]), s.hearRounds(world)
 		s.review()
 		mayEnd := i == 0 && (s.doom != nil || world.IsAwaited(s.key))
 		if mayEnd {
-			s.age(passed)
-			s.watch(passed, believed, q.limits)
-			q.suspectStalled()
+			s.observe(passed, believed, q.limits)
 		}
 		roster := q.limits.apply(believed)
 		s.advise(roster, i == 0)
 		r, abort := s.repair(roster, rounds, q.config.Forgo)
 		if mayEnd {
-			r = s.conclude(r, abort, q.config.Patience, rounds)
+			r = s.conclude(r, abort, rounds)
 		}
 		switch {
 		case r.Abort != nil:
@@ -232,16 +232,15 @@ func (q *Queue) Tick(now time.Time, world World) {
 	}
 }
 
-// suspectStalled spares the later steps the wait for a worker that has stalled in the oldest.
-func (q *Queue) suspectStalled() {
-	for _, seat := range q.open[0].seats {
-		if !seat.pace.isStalled {
-			continue
-		}
-		for _, later := range q.open[1:] {
-			later.Suspect(seat.Worker)
-		}
+// watch lets time pass for the workers, unless nobody waits for their steps. It returns each step's roster.
+func (q *Queue) watch(passed time.Duration, world World) (rosters [][][]Candidate) {
+	for _, s := range q.open {
+		rosters = append(rosters, world.Roster(s.key))
 	}
+	if passed > 0 && len(q.open) > 0 && world.IsAwaited(q.open[0].key) {
+		watch{q.paces, passed, world.Deadline(q.open[0].key), q.open, rosters}.keepTime()
+	}
+	return rosters
 }
 
 // opening returns the record that deals the waiting step, or none if that must wait longer.
@@ -253,13 +252,13 @@ func (q *Queue) opening(world World, step, decided, entry uint64) []Record {
 	assert.That(shape.Stages > 0 && shape.Microbatches > 0, "a step has cells")
 	assert.That(key.Step == step && key.Base <= decided, "a step is computed on a state that exists")
 	key.Entry = entry
-	return q.waiting.deal(key, shape, q.limits.apply(world.Roster(key)), q.open)
+	return q.waiting.deal(key, shape, q.limits.apply(q.paces.sift(q.waiting, world.Roster(key))), q.open)
 }
 
 // conclude returns the oldest step's outcome in place of its repairs, if it has one. A receipt waits while a member's
 // contribution is being voided, but not for repairs that no cell needs.
-func (s *Step) conclude(repairs Record, abort *Abort, patience time.Duration, rounds []Round) Record {
-	receipt, failure := s.decide(patience, rounds)
+func (s *Step) conclude(repairs Record, abort *Abort, rounds []Round) Record {
+	receipt, failure := s.decide(rounds)
 	abort = cmp.Or(s.doom, abort, failure)
 	if abort != nil {
 		return Record{Key: s.key, Abort: abort}

@@ -27,12 +27,14 @@ type bench struct {
 
 func newBench(t *testing.T, depth int) *bench {
 	b := &bench{t: t, rates: map[uint64]float64{0: 10, 1: 10, 2: 10, 3: 10}}
-	b.Queue = New(Config{Depth: depth, Patience: time.Minute}, 0, 1)
+	b.Queue = New(Config{Depth: depth}, 0, 1)
 	b.tick()
 	return b
 }
 
 func (b *bench) IsAwaited(Key) bool { return !b.isForsaken }
+
+func (b *bench) Deadline(Key) time.Duration { return time.Minute }
 
 func (b *bench) Plan(number, decided uint64) (Key, Shape, bool) {
 	return Key{Step: number, Plan: 1, Base: decided}, Shape{Stages: 2, Microbatches: 100}, !b.isHalted
@@ -278,23 +280,6 @@ func TestTrainersThatKeepFailingAreNotSeatedForEver(t *testing.T) {
 	b.wantAbort(NoWorker, "again and again")
 }
 
-func TestOnlyNewProgressRestartsTheClock(t *testing.T) {
-	b := newBench(t, 1)
-	b.say(0, Account{Counted: span(0, 30)})
-	b.tick()
-	b.now = b.now.Add(time.Hour) // the leader's own pause
-	delete(b.rates, 0)
-	for second := range 60 {
-		b.say(1, Account{Counted: span(50, 50+second/2)})
-		b.tick()
-	}
-	if len(b.ended) > 0 {
-		t.Fatal("the step aborts before its time")
-	}
-	b.tick()
-	b.wantAbort(Overdue, "1m0s")
-}
-
 func TestAWorkerThatSlowsDownShedsAndOneThatWaitsDoesNot(t *testing.T) {
 	b := newBench(t, 1)
 	b.say(1, Account{Counted: span(50, 100)})
@@ -338,21 +323,6 @@ func TestAWorkerThatComesAfterTheDealGetsItsShare(t *testing.T) {
 	b.Hear(Report{Steps: []Account{{Key: a.Key, Seat: a.Seat.Number, Granted: a.Granted, Yielded: a.Shed}}})
 	b.tick()
 	if steps := b.Order(Worker{Peer: 1}).Steps; len(steps) == 0 || steps[len(steps)-1].Owes.CountWithout() != 20 {
-		t.Fatalf("it has %v", steps)
-	}
-}
-
-func TestAHungTrainerIsFencedInAllStepsThoughItSeemsEverSlower(t *testing.T) {
-	b := newBench(t, 2)
-	b.tick()
-	b.say(0, Account{Counted: span(0, 49), Queued: 1})
-	for second := range 10 {
-		if b.rates[0] /= 3; second == 7 {
-			b.say(1, Account{Counted: span(50, 100)})
-		}
-		b.tick()
-	}
-	if steps := b.Order(Worker{}).Steps; steps != nil {
 		t.Fatalf("it has %v", steps)
 	}
 }

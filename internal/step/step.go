@@ -51,9 +51,11 @@ type Step struct {
 	complaints map[complaint]witness
 	isComplete bool // as last advised
 
-	mostDone int           // the most progress that there has been, so that a repair never restarts the clock
-	still    time.Duration // since then
-	watched  time.Duration // as the oldest
+	standstill
+	watched time.Duration // since this leader has had it
+	// swallower is the seat that is suspected of that, or nil. So many have been fenced for it.
+	swallower  *seat
+	swallowers int
 }
 
 // Key is zero while the step is Waiting.
@@ -143,23 +145,10 @@ func (s *Step) endAborted(abort *Abort) {
 
 func (s *Step) isOpen() bool { return s.phase > Waiting && s.phase < Committed }
 
-// age lets time pass for the oldest step.
-func (s *Step) age(passed time.Duration) {
-	done := 0
-	for _, seat := range s.seats {
-		done += seat.done()
-	}
-	if done > s.mostDone {
-		s.mostDone, s.still = done, 0
-	} else if s.phase == Computing { // a round has its own hard end
-		s.still += passed
-	}
-}
-
 // decide returns the oldest step's receipt, once every round has the average of exactly its members, or else why it cannot have one.
-func (s *Step) decide(patience time.Duration, rounds []Round) (*Receipt, *Abort) {
-	if s.still > patience {
-		return nil, abortf(Overdue, 0, "no microbatch got further for %v: check the workers' links and trainers, or set a longer deadline", patience)
+func (s *Step) decide(rounds []Round) (*Receipt, *Abort) {
+	if abort := s.overdue(); abort != nil {
+		return nil, abort
 	}
 	if stage := slices.IndexFunc(rounds, func(r Round) bool { return r.Failure != "" }); stage >= 0 {
 		return nil, abortf(RoundFailed, stage, "%s", rounds[stage].Failure)

@@ -2,6 +2,7 @@ package step
 
 import (
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/assert"
 )
@@ -26,6 +27,8 @@ type stage struct {
 	refused, forgone Set
 	// retried has the cells that a trainer has left out, and that have been granted anew. Only this leader knows.
 	retried Set
+	// The step's age at the last fence for standing still, and the longest that such a worker had.
+	stalledAt, stalledFor time.Duration
 }
 
 type seat struct {
@@ -44,7 +47,7 @@ type seat struct {
 	shedAt float64
 	// failedBefore has the cells that it has left out or rejected, and that have been granted anew.
 	failedBefore Set
-	pace         pace
+	pace         seatPace
 }
 
 func (s *seat) isFenced() bool { return s.fault != 0 }
@@ -94,7 +97,7 @@ func (t *table) apply(entry uint64, r Record) {
 func (t *table) fence(f Fence) {
 	s := t.seat(f.Seat)
 	s.fault, s.hasNews = max(s.fault, f.Fault), true
-	s.account, s.pace = account{}, pace{}
+	s.account, s.pace = account{had: s.had}, seatPace{}
 	for _, spared := range f.Spared {
 		s.note(spared)
 	}

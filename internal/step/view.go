@@ -15,9 +15,7 @@ type SeatView struct {
 func (s *Step) Seats() []SeatView {
 	views := make([]SeatView, len(s.seats))
 	for i, seat := range s.seats {
-		views[i] = SeatView{
-			Seat: seat.Seat, Stage: seat.stage, Fault: seat.fault, Lost: seat.lost, Owed: seat.owes.CountWithout(), Left: seat.left(), Queued: seat.queued,
-		}
+		views[i] = seat.view()
 	}
 	return views
 }
@@ -25,9 +23,6 @@ func (s *Step) Seats() []SeatView {
 // IsComplete reports whether the step is the oldest, and every cell is counted.
 func (s *Step) IsComplete() bool { return s.isComplete }
 
-// Suspect has a worker's seat fenced as failed, on the conductor's evidence.
-func (s *Step) Suspect(worker Worker) {
-	if seat := s.seatOf(worker); seat != nil {
-		seat.hasFailed = true
-	}
+func (s *seat) view() SeatView {
+	return SeatView{Seat: s.Seat, Stage: s.stage, Fault: s.fault, Lost: s.lost, Owed: s.owes.CountWithout(), Left: s.left(), Queued: s.queued}
 }

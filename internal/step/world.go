@@ -3,6 +3,7 @@ package step
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // A World is what the conductor knows beside the reports. The queue asks at each tick, and keeps no answer.
@@ -20,6 +21,8 @@ type World interface {
 	// IsAwaited is false of a step that trainers may have begun only because they work ahead, and have had their last.
 	// Such a step is repaired, but does not end.
 	IsAwaited(key Key) bool
+	// Deadline is for how long a step may get no further.
+	Deadline(key Key) time.Duration
 }
 
 // A Candidate is a worker that is present.
@@ -28,7 +31,11 @@ type Candidate struct {
 	// Rate is the microbatches a second that its trainer and its link can carry. It is 0 while its trainer takes no tasks.
 	// It is then given nothing and sheds what it has, but a stage that has nobody else waits for it.
 	Rate float64
-	// IsExcused says the same for the whole step, so nobody waits: it rests, leaves, or will not have the step's base state.
+	// IsUnready says that its trainer has yet to come for the step, or may not begin.
+	IsUnready bool
+	// IsSilent is a worker with a seat that may be dead, or only paused. It has no rate, and is fenced once its stage has another.
+	IsSilent bool
+	// IsExcused says that it takes none in the whole step, so nobody waits: it rests, leaves, or will not have the step's base state.
 	IsExcused bool
 	// OnlyWaits says of an excused one that nothing can change that. It sheds what it has even if nobody else can take it, which ends the step.
 	OnlyWaits bool

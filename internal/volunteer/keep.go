@@ -11,7 +11,7 @@ func Keep(ctx context.Context, run func(context.Context) error, away func(contex
 	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
 		began := time.Now()
 		log.Info("starting the script")
-		err := runPastHangs(ctx, run, away, log)
+		err := runPastHangs(ctx, run, func(ctx context.Context) absence { return absence{away(ctx), awayPatience} }, log)
 		if time.Since(began) > progressEvery {
 			backoff = firstBackoff
 		}

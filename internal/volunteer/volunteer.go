@@ -185,8 +185,8 @@ func (v Volunteer) train(ctx context.Context) error {
 		}
 		interrupt(cause)
 	})()
-	startedAt := time.Now()
-	err := runPastHangs(training, v.Train, func(ctx context.Context) time.Duration { return v.away(ctx, startedAt) }, v.Log)
+	startedAt, steps := time.Now(), &stepClock{}
+	err := runPastHangs(training, v.Train, func(ctx context.Context) absence { return v.away(ctx, startedAt, steps) }, v.Log)
 	if ctx.Err() != nil {
 		return nil
 	}

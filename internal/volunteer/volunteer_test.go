@@ -208,6 +208,37 @@ func TestOnlyATrainerThatHangsWhileTheRunGoesOnIsStartedAgain(t *testing.T) {
 	}
 }
 
+func TestTheWaitForAHungTrainerFollowsTheStepsAndDoubles(t *testing.T) {
+	for name, c := range map[string]struct {
+		stepS    int64
+		isSilent bool
+		want     []string
+	}{
+		"frozen amid short steps": {5, true, []string{"trains 2m12s", "trains 6m24s", "trains 14m36s", "trains 30m48s", "trains 1h3m0s"}},
+		"frozen amid longer ones": {60, true, []string{"trains 10m12s", "trains 30m24s", "trains 1h10m36s"}},
+		"away amid long ones":     {600, false, []string{"trains 1h40m12s"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var startedAt atomic.Int64
+				began := time.Now().Unix()
+				m := newMachine(func(ctx context.Context) error {
+					startedAt.Store(time.Now().Unix())
+					return untilInterrupted(ctx)
+				})
+				m.Status = func(context.Context) (trainer.Status, error) {
+					awayS := time.Now().Unix() - startedAt.Load()
+					return trainer.Status{
+						Joined: true, Step: uint64(1 + (time.Now().Unix()-began)/c.stepS),
+						TrainerAwayS: float64(awayS), TrainerMissedSteps: uint64(awayS / c.stepS), TrainerSilent: c.isSilent,
+					}, nil
+				}
+				m.want(t, 2*time.Hour, slices.Concat([]string{"trains 0s"}, c.want, []string{"left 2h0m2s"})...)
+			})
+		})
+	}
+}
+
 func TestAStagesOnlyTrainerIsStartedAgainIfItHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, began := newMachine(untilInterrupted), time.Now()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -31,6 +32,9 @@ type Input struct {
 
 // An Inspector prepares one hand-in.
 type Inspector struct {
+	// Chunks counts those that it has checked, unless it is nil.
+	Chunks *atomic.Uint64
+
 	layout    vector.Layout
 	exact     quantize.Span
 	quantizes bool
@@ -76,6 +80,9 @@ func (i Inspector) Finish(input Input) (Input, error) {
 	err := vector.Visit(input.reader, i.layout, func(chunk int, data []byte) error {
 		if !input.seals.agree(chunk, data) {
 			return errInputChanged
+		}
+		if i.Chunks != nil {
+			i.Chunks.Add(1)
 		}
 		if !i.quantizes {
 			fingerprint.Add(chunk, data)

@@ -25,18 +25,7 @@ func (c *Conductor) endHopeless(now time.Time) {
 			c.queue.Cancel(step.Abort{Cause: s.cause(), Stage: s.index, Detail: why})
 			return
 		}
-		if s.isUnmanned(now) && (world{c}).IsAwaited(c.oldest().key) {
-			detail := fmt.Sprintf("none of the stage's trainers took its microbatches for %v: check their scripts, or bring more volunteers", s.deadline)
-			c.queue.Cancel(step.Abort{Cause: step.NoWorker, Stage: s.index, Detail: detail})
-			return
-		}
 	}
-}
-
-// isUnmanned reports whether the open step has waited a deadline for any trainer of the stage. Only the next can have a new plan.
-func (s *stage) isUnmanned(now time.Time) bool {
-	p := s.oldest()
-	return p.work != nil && !s.areAll && now.Sub(latest(p.crews[s.index].MannedAt(), p.stall.movedAt, s.bornAt)) > s.deadline
 }
 
 // whyItCannotBegin is empty for a stage that merely lacks trainers. The step then waits, and a new plan can hold for it.
@@ -122,7 +111,7 @@ func (c *Conductor) blame(abort step.Abort) step.Abort {
 				"every stage's trainer must weigh a microbatch alike", c.nameOrID(suspect.ID))
 		}
 	case step.Overdue:
-		if suspect, isFound := crew.WhoStalls(c.holders(p)); isFound {
+		if suspect, isFound := p.work.WhoHoldsUp(); isFound {
 			c.volunteers[suspect.Peer].form.Judge(p.key.Step, step.Failure)
 			abort.Stage, abort.Detail = suspect.Stage, fmt.Sprintf("%s has passed too few microbatches on, and %s", c.nameOrID(suspect.Peer), abort.Detail)
 		}

@@ -33,7 +33,6 @@ type passage struct {
 	seats  []step.SeatView // of that, as of the last tick
 
 	askedAt, openedAt time.Time // since when a trainer has been there for it; and as this conductor saw it
-	stall             stall
 }
 
 func (p *passage) isAhead() bool { return p.key.Base+1 < p.key.Step }
@@ -175,12 +174,29 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 	})
 	for stage, candidates := range p.roster.Stages {
 		for i, candidate := range candidates {
+			candidates[i].IsUnready = !p.crews[stage].Stints[candidate.Peer].IsReady()
 			candidates[i].UploadS = c.stages[stage].leastBytes(outbound) / max(1, c.estimator.Up(candidate.Peer).Likely)
 		}
 	}
+	c.listTheSilent(now, p)
 	p.askedAt = cmp.Or(p.askedAt, now)
 	if !c.isAskedFor(now, p, p.key.Base) {
 		p.askedAt = time.Time{}
+	}
+}
+
+// listTheSilent adds the workers against which nothing is known but their silence. The step says whether it waits for them.
+func (c *Conductor) listTheSilent(now time.Time, p *passage) {
+	isMet := map[uint64]bool{}
+	for _, seat := range slices.Backward(p.seats) {
+		v, isLast := c.volunteers[seat.Peer], !isMet[seat.Peer]
+		isMet[seat.Peer] = true
+		if !isLast || v == nil || (seat.Fault != 0 && seat.Fault != step.Undelivered) {
+			continue
+		}
+		if v.silence(now).GetReason() == pb.Drop_REASON_SILENT && cmp.Or(v.last.GetLife(), seat.Incarnation) == seat.Incarnation {
+			p.roster.Stages[seat.Stage] = append(p.roster.Stages[seat.Stage], step.Candidate{Worker: seat.Worker, IsSilent: true})
+		}
 	}
 }
 

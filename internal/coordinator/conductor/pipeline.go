@@ -86,8 +86,6 @@ func (c *Conductor) lead(now time.Time) {
 }
 
 func (c *Conductor) propose(now time.Time) {
-	c.watchStall(now)
-	c.queue.SetPatience(c.oldest().allowed(now))
 	c.reconsider(now)
 	c.endHopeless(now)
 	c.queue.Tick(now, world{c})
@@ -167,6 +165,8 @@ func (w world) IsAwaited(step.Key) bool {
 	goesOn := func(later *passage) bool { return w.isAskedFor(w.tickedAt, later, p.key.Step-1) }
 	return !p.isAhead() || p.work.IsComplete() || (!p.askedAt.IsZero() && hasStayed) || slices.ContainsFunc(w.passages[1:], goesOn) || w.stages[0].holdsEditionUp()
 }
+
+func (w world) Deadline(step.Key) time.Duration { return w.stages[0].deadline }
 
 // isPiping reports whether the stage's step is open, or about to be.
 func (c *commons) isPiping() bool { return c.firstUnpiped() > c.oldest().key.Step }

@@ -72,7 +72,7 @@ var plantedRepairBugs = map[Promise][]plantedBug{
 			{inConductor + "contributions.go", "(is[0].Seat == was[0].Seat && len(is) > len(was))", "false"},
 		}},
 		{"a heartbeat is not heard", []edit{
-			{inStation + "trainer.go", "s.trainer.hear()\n}", "}"},
+			{inStation + "trainer.go", "s.trainer.beats, s.trainer.quiet = true, 0", "s.trainer.beats = true"},
 		}},
 	},
 }

@@ -26,6 +26,9 @@ var hangFaults = []fault{
 }
 
 func hang(w *world, m *machine, until time.Duration) {
+	if m.habits.hungUntil <= w.now {
+		m.habits.hungAt = w.now
+	}
 	m.habits.hungUntil = max(m.habits.hungUntil, until)
 	if p := m.peer; p != nil {
 		p.soon(until-w.now, p.trainer.poll)

@@ -247,10 +247,26 @@ func (j *judge) checkFence(t *try, seat *place, fault pb.Fault) {
 	case fault == pb.Fault_FAULT_CONTRADICTION:
 		j.violate(countedOnce, "%s is fenced in step %d for a contradiction, though it is honest", m.name, t.key.Step)
 	case fault == pb.Fault_FAULT_FAILURE && m.script().ignoresRepeats: // it gives its sum up when a neighbour needs a pass again
+	case w.story == Hangs && fault == pb.Fault_FAULT_FAILURE && j.hangsWithItsStage(t, seat):
+		j.violate(nobodyLeft, "%s is fenced in step %d after a hang of %v, though nobody could do its work sooner", m.name, t.key.Step, w.now-m.habits.hungAt)
 	case fault == pb.Fault_FAULT_FAILURE && m.peer != nil && m.peer.disagreedAfter+1 == w.ledger.openStep(0) && w.tally.Mishaps > 0: // its save has met a wrong one
 	case w.climate == hiccups && w.now > warmUp, w.climate != stormy && w.now > warmUp && j.isSpared(m, t.openedAt):
 		j.violate(nobodyLeft, "%s is fenced in step %d amid mere %s: %v", m.name, t.key.Step, w.climate, fault)
 	}
+}
+
+// hangsWithItsStage reports whether a seat's trainer has hung for less than half the deadline, with a task, as have all others of its stage.
+func (j *judge) hangsWithItsStage(t *try, seat *place) bool {
+	const noticedIn = 2 * time.Second
+	w := j.w
+	hangs := func(id uint64) bool {
+		p := w.running(id)
+		return p != nil && p.startedAt < t.openedAt && p.trainer.busy && p.habits.hungAt+noticedIn < w.now && w.now < p.habits.hungUntil && p.habits.hungUntil != never
+	}
+	hasContributed := func(other *place) bool { return other.Stage == seat.Stage && len(other.contributions) > 0 }
+	isSound := func(id uint64) bool { return !hangs(id) }
+	return w.now-w.byID[seat.Id].habits.hungAt < max(w.deadline()/2, 2*noticedIn) && !slices.ContainsFunc(t.seats, hasContributed) &&
+		!slices.ContainsFunc(w.ledger.placed(int(seat.Stage), t.key.Step), isSound)
 }
 
 // checkAbort wants a reason in the world for an abort's cause.

@@ -33,8 +33,8 @@ func (j *judge) arrived(from *peer, f wire.Frame) {
 // checkStragglers gives a conductor the time to drop them, from the deadline or from when it took over.
 func (j *judge) checkStragglers(key stepKey, clock *roundClock) {
 	w, s := j.w, j.schedules[[2]uint64{clock.epoch, uint64(key.stage)}]
-	began := max(clock.firstHeardAt, clock.oldestAt)
-	if w.now-began <= w.deadline()+finishing || s.GetStep() != key.step || j.endedIn[key] != 0 || j.isRepaired(key.step) {
+	began := max(clock.firstHeardAt, clock.oldestAt, clock.repairedAt)
+	if w.now-began <= w.deadline()+finishing || s.GetStep() != key.step || j.endedIn[key] != 0 {
 		return
 	}
 	excuses := slices.Concat(j.leaderless, j.outages, j.unreached[key.stage])

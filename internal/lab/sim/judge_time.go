@@ -35,6 +35,8 @@ type roundClock struct {
 	firstHeardAt, oldestAt time.Duration
 	// fences are the stage's, when it last had all its microbatches.
 	fences int
+	// repairedAt is when its stage last lacked microbatches again. The upload of a repair has a deadline from then, within the hard end.
+	repairedAt time.Duration
 }
 
 func (j *judge) heard(t *term, from *peer, report *pb.Report) {
@@ -73,6 +75,9 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	}
 	j.noteRepair(t, key)
 	if clock := j.clocks[key]; clock != nil && clock.epoch == t.epoch {
+		if j.w.isPipelined() && !j.isWhole(t, key) {
+			clock.repairedAt = now
+		}
 		j.checkHardEnd(key, clock)
 		j.checkClock(key, clock)
 		j.checkStragglers(key, clock)
@@ -94,7 +99,7 @@ func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
 func (j *judge) checkClock(key stepKey, clock *roundClock) {
 	w := j.w
 	allowed := w.deadline() + finishing
-	if w.now-clock.startedAt <= allowed || j.isRepaired(key.step) { // a repair has until the hard end
+	if w.now-clock.startedAt <= allowed {
 		return
 	}
 	if w.climate != stragglers {
@@ -108,7 +113,13 @@ func (j *judge) checkClock(key stepKey, clock *roundClock) {
 			allowed += max(0, d.to-max(d.from, clock.startedAt))
 		}
 	}
-	if (span{clock.startedAt, w.now}).outside(j.waitsForOthers(key)) > allowed {
+	repairedAt := clock.startedAt
+	for _, stage := range w.lineOf(key.stage) {
+		if other := j.clocks[stepKey{stage, key.step}]; other != nil {
+			repairedAt = max(repairedAt, other.repairedAt)
+		}
+	}
+	if (span{repairedAt, w.now}).outside(j.waitsForOthers(key)) > allowed {
 		j.violate(deadlines, "step %d of stage %d is undecided after %v; its deadline and its faults allow %v", key.step, key.stage, w.now-clock.startedAt, allowed)
 	}
 }

@@ -100,7 +100,7 @@ func (t *trainer) serve(s *sitting) (isVoid bool) {
 		t.compute(s, *action.Task)
 	case core.Notify:
 		s.serial, s.tally = action.Serial, action.Tally
-		t.think(w.upTo(pick(w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
+		t.think(p.habits.handInTakes+w.upTo(pick(w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
 	case core.Finish:
 		if s.tally, s.over, s.asking = action.Tally, true, nil; s.isSeated && p.script().handsInOnce {
 			t.think(w.upTo(pick(w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})

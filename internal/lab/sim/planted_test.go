@@ -370,14 +370,14 @@ func TestPlantedTargetBugs(t *testing.T) {
 
 var plantedHangBugs = []plantedBug{
 	{"a stage whose trainers hang keeps the others waiting", []edit{
-		{inConductor + "outcome.go", "s.bornAt)) > s.deadline", "s.bornAt)) > 20*s.deadline"},
-		{inConductor + "pipeline.go", "c.queue.SetPatience(", "c.queue.SetPatience(10 * "},
+		{inConductor + "pipeline.go", "{ return w.stages[0].deadline }", "{ return 20 * w.stages[0].deadline }"},
 	}},
 	{"a hung trainer is waited for", []edit{
-		{inStation + "trainer.go", "t.quiet <= t.patience() {", "t.quiet <= 20*t.patience() {"},
 		{"../step/repair.go", " || s.pace.isStalled:", ":"},
-		{inConductor + "stall.go", "work.Suspect(suspect.Worker)", "_ = work"},
-		{inConductor + "pipeline.go", "c.queue.SetPatience(", "c.queue.SetPatience(10 * "},
+		{"../step/overdue.go", "leastPatience = 20 *", "leastPatience = 200 *"},
+	}},
+	{"trainers that all hang are fenced", []edit{
+		{"../step/pace.go", "case len(sound) == 0 || p.isUnheard():", "case p.still > besideMany:\nw.fence(i, seat)\ncase len(sound) == 0:"},
 	}},
 }
 

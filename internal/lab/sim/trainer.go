@@ -17,7 +17,9 @@ import (
 type habits struct {
 	slowness          time.Duration // for good, but well within the deadline
 	absentUntil       time.Duration
-	hungUntil         time.Duration // it does nothing at all
+	hungAt, hungUntil time.Duration // it does nothing at all
+	updateTakes       time.Duration // beyond a moment, with any save or evaluation
+	handInTakes       time.Duration // likewise
 	isUntimed         bool          // it sends no trial
 	weightlessUntil   time.Duration
 	badUntil          time.Duration // it hands in NaNs
@@ -242,6 +244,9 @@ func (t *trainer) heed(c *call, end core.Finish) bool {
 		w.judge.delivered(p, end.Receipt, c.request.result, c.fetching)
 		if c.model.at != nil {
 			t.apply(end, c.request.result)
+		}
+		if p.habits.updateTakes > 0 {
+			t.think(p.habits.updateTakes, func() {})
 		}
 	case code == api.CodeAborted, code == api.CodeDropped:
 		w.say(p.name, "learns that step %d has no average with its data", c.step)

@@ -271,6 +271,8 @@ type seenWorld struct {
 
 func (w seenWorld) IsAwaited(step.Key) bool { return true }
 
+func (w seenWorld) Deadline(step.Key) time.Duration { return time.Hour }
+
 func (w seenWorld) Plan(number, decided uint64) (step.Key, step.Shape, bool) {
 	return step.Key{Step: number, Plan: 1, Base: decided}, w.config.Shape, number <= uint64(max(1, w.steps))
 }

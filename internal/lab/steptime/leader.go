@@ -22,7 +22,7 @@ type leader struct {
 }
 
 func (w *world) elect() {
-	config := step.Config{Depth: w.Depth, Patience: scenario.Seconds(w.Work.DeadlineS)}
+	config := step.Config{Depth: w.Depth}
 	l := &leader{
 		world: w, queue: step.New(config, w.resume[0], w.resume[1]), read: int(w.resume[1] - 1),
 		rosters: map[uint64]*crew.Roster{}, crews: map[uint64][]*crew.Crew{},
@@ -83,6 +83,8 @@ func (l *leader) Plan(number, _ uint64) (step.Key, step.Shape, bool) {
 }
 
 func (l *leader) IsAwaited(step.Key) bool { return true }
+
+func (l *leader) Deadline(step.Key) time.Duration { return scenario.Seconds(l.Work.DeadlineS) }
 
 func (l *leader) Roster(key step.Key) [][]step.Candidate { return l.muster(key).Stages }
 

@@ -145,6 +145,9 @@ func (n *node) sendParcel(i int) {
 	n.readyAt[to], to.downFreeAt = w.now+pathS, max(w.now, to.downFreeAt)+bytes/to.down
 	lateS := max(0, pathS-tookS, to.downFreeAt-w.now-tookS)
 	n.occupy(tookS, func() {
+		if !n.isComputing {
+			n.moves++
+		}
 		w.after(lateS+n.oneWayS(to), func() { to.do(func() { to.core.Receive(p.Parcel) }) })
 	})
 }

@@ -25,6 +25,7 @@ type node struct {
 
 	state, firstStep uint64
 	isComputing      bool
+	moves            uint64
 	trainers         int // that it has had
 
 	isListed, isOff, isDead, isFrozen bool
@@ -77,6 +78,7 @@ func (n *node) word() *pb.WorkReport {
 
 func (n *node) report() {
 	w, report, work := n.w, n.core.Report(), n.word()
+	report.Pulse = step.Pulse{Moves: n.moves, IsBusy: n.isComputing}
 	for i := range report.Steps {
 		report.Steps[i].Queued += n.queued(report.Steps[i].Key)
 	}
@@ -129,7 +131,7 @@ func (n *node) begin(task worker.Task) {
 			if n.trainers != trainer || n.isFrozen {
 				return
 			}
-			n.isComputing = false
+			n.isComputing, n.moves = false, n.moves+1
 			if c := n.core.Done(task, worker.Result{Weight: n.weight(task), IsRepeatable: !w.HasDropout()}); c != nil {
 				n.handIn(task.Key, *c)
 			}

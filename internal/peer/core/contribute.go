@@ -155,6 +155,7 @@ func (c *Call) contribute(now time.Time) Action {
 		inspector := m.Inspector()
 		if c.claim != nil {
 			inspector = inspector.Of(c.claim.share)
+			inspector.Chunks = &c.core.Station.HandedIn
 		}
 		c.contribution = contribution{isInspected: true, inspectedAt: now, isCoded: s.Layout.Bits != 0}
 		return Inspect{inspector, s.Layout}

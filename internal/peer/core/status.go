@@ -18,7 +18,9 @@ func (c *Core) Status(now time.Time) *trainer.Status {
 	status := &trainer.Status{Reachable: c.Address != ""}
 	c.State.ShowEdition(now, status)
 	status.CountedSteps, status.CountedWeight = c.countedSteps, c.countedWeight
-	status.TrainerAwayS, status.TrainerMissedSteps = c.State.Away(now).Seconds(), c.State.attendance.missed
+	stuck, isSilent := c.Station.TrainerStuck()
+	status.TrainerAwayS, status.TrainerSilent = max(c.State.Away(now), stuck).Seconds(), isSilent
+	status.TrainerMissedSteps = c.State.attendance.missed
 	status.AwaitsTrainer, status.StateOnDisk = c.State.attendance.isUnbegun(), c.State.HasStateOnDisk()
 	if c.archive != nil {
 		for _, h := range c.archive.stages {

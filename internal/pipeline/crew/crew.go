@@ -1,6 +1,6 @@
 // Package crew is what a leader knows of a pipeline's workers beside the step's table: who may be given microbatches and
-// how many (roster, form), on which states they have worked (sketches), and who is to blame where the table cannot
-// tell (stall, weight). It is pure.
+// how many (roster, form), on which states they have worked (sketches), and who is to blame for a false
+// weight (weight). It is pure.
 package crew
 
 import (
@@ -23,7 +23,6 @@ type Crew struct {
 	stored, inherited int
 	// Since when one trainer has been ready while the step was needed, and half of them.
 	firstReadyAt, halfReadyAt time.Time
-	mannedAt                  time.Time
 }
 
 // A Stint is one peer's part.
@@ -112,9 +111,6 @@ func (c *Crew) Has(is func(*Stint) bool) bool {
 	}
 	return false
 }
-
-// MannedAt is the time of the last roster in which a peer was ready, and not hung.
-func (c *Crew) MannedAt() time.Time { return c.mannedAt }
 
 // IsReady reports whether the peer could begin at once, as of the last roster.
 func (s *Stint) IsReady() bool { return s.serves && s.mayWork && s.isTrusted }

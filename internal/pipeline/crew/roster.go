@@ -70,8 +70,6 @@ type Roster struct {
 	Stages [][]step.Candidate
 	// Rate is in microbatches a second, and TripS what one takes through all stages and back, with short queues.
 	Rate, TripS float64
-	// UsualS is what a microbatch takes a trainer. No one peer's word can lengthen it.
-	UsualS float64
 
 	shares map[uint64]float64 // of their stages' rates
 }
@@ -89,7 +87,7 @@ func (r *Roster) TakesS(microbatches int) float64 {
 // Muster takes a step's crews and their peers, by stage.
 func Muster(now time.Time, crews []*Crew, peers [][]Peer, terms Terms) Roster {
 	usualS := usualComputeS(peers)
-	r := Roster{Rate: mostRate, UsualS: usualS, shares: map[uint64]float64{}}
+	r := Roster{Rate: mostRate, shares: map[uint64]float64{}}
 	for stage, crew := range crews {
 		line := crew.lineUp(peers[stage], terms.Mixes)
 		candidates := crew.muster(now, line, terms, usualS)
@@ -140,9 +138,6 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 			slowest, hasRegular = min(slowest, candidate.Rate), hasRegular || !candidate.IsReserve
 		}
 		stint.review(now, p.Finding, coming > 1, terms.LongestGrace)
-		if stint.IsReady() && !p.isHung() {
-			c.mannedAt = now
-		}
 		if terms.IsOldest {
 			p.noteIdle(now, c.whyIdle(p, *candidate))
 		}

@@ -88,37 +88,3 @@ func TestNoBenchLastsLongerThanSixteenSteps(t *testing.T) {
 		}
 	}
 }
-
-func TestASwallowerIsFoundInAnyStage(t *testing.T) {
-	seen := func(id uint64, backward bool, count uint32) *pb.Sighting {
-		return &pb.Sighting{Id: id, Backward: backward, Microbatches: count}
-	}
-	// Three stages have one worker each. They have had so many activations and gradients, and the first has counted some.
-	for _, c := range []struct{ second, third, backToSecond, backToFirst, counted, suspect uint32 }{
-		{0, 0, 0, 0, 0, 1}, {5, 2, 2, 2, 2, 2}, {5, 5, 2, 2, 2, 3}, {5, 5, 5, 2, 2, 2}, {9, 9, 9, 9, 2, 1}, {10, 10, 10, 10, 10, 0},
-	} {
-		holders := []crew.Holder{
-			{Sightings: []*pb.Sighting{seen(2, true, c.backToFirst)}},
-			{Sightings: []*pb.Sighting{seen(1, false, c.second), seen(3, true, c.backToSecond)}},
-			{Sightings: []*pb.Sighting{seen(2, false, c.third)}},
-		}
-		for i := range holders {
-			holders[i].SeatView = step.SeatView{Seat: step.Seat{Worker: step.Worker{Peer: uint64(i + 1)}, Number: i + 1}, Stage: i, Owed: 10, Left: 10 - int(c.counted)}
-		}
-		if suspect, _ := crew.WhoStalls(holders); suspect.Peer != uint64(c.suspect) {
-			t.Errorf("%+v: it suspects %d", c, suspect.Peer)
-		}
-	}
-}
-
-func TestTheNeighbourThatAdmitsTheLeastIsTheOtherSuspect(t *testing.T) {
-	holders, sender := make([]crew.Holder, 3), step.Assignment{Seat: step.Seat{Worker: step.Worker{Peer: 1}, Number: 1}}
-	for i, had := range []uint32{3, 4} {
-		link := step.Link{Seat: step.Seat{Number: i + 2}}
-		link.Cells.AddRange(0, 5+10*i)
-		sender.After, holders[i+1].Number, holders[i+1].Sightings = append(sender.After, link), i+2, []*pb.Sighting{{Id: 1, Microbatches: had}}
-	}
-	if suspect, _ := crew.WhoDenies(holders, sender); suspect.Number != 3 {
-		t.Errorf("it suspects %v", suspect)
-	}
-}

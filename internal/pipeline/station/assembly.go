@@ -52,6 +52,7 @@ func (t *transport) assemble(n *neighbour, f wire.Frame) (isWhole bool) {
 	if chunk == 0 {
 		a.head = head
 	}
+	t.chunks++
 	a.missing--
 	if a.missing > 0 {
 		return false

@@ -28,7 +28,6 @@ type Fault string
 
 const (
 	anew     Fault = "they are done anew, after a new plan, an abort, or this peer's silence"
-	frozen   Fault = "the trainer has been silent for too long, so others do them"
 	refused  Fault = "their numbers were not finite"
 	unable   Fault = `a neighbour needs a pass again, which only a trainer that sends "repeats" can do`
 	changed  Fault = "its state has changed amid them"
@@ -94,7 +93,7 @@ func (s *Station) Sit(now time.Time, number uint64, sitter Sitter) *Sitting {
 	}
 	d := s.open(number, sitter)
 	s.worker.Once, s.trainer.isIdle = !sitter.Contributes, false
-	s.trainer.meet(!slices.ContainsFunc(s.sittings, func(other *Sitting) bool { return other != d && other.serves() }))
+	s.trainer.meet(s.undecided(), !slices.ContainsFunc(s.sittings, func(other *Sitting) bool { return other != d && other.serves() }))
 	s.settle(now)
 	return d
 }
@@ -155,7 +154,7 @@ func (d *Sitting) serves() bool {
 }
 
 func (d *Sitting) ask() *pb.Ask {
-	ask := &pb.Ask{Step: d.step, Serves: d.serves() && !d.station.isLeaving, Sketch: d.Sketch, Outdated: d.fault == Outdated}
+	ask := &pb.Ask{Step: d.step, Serves: d.serves() && !d.station.isLeaving && !d.isDeserted(), Sketch: d.Sketch, Outdated: d.fault == Outdated}
 	ask.CannotRepeat = !d.Repeats && !d.Contributes && (d.seat != 0 || ask.Serves)
 	ask.Waits = d.waits && !ask.Serves
 	if d.State != nil {

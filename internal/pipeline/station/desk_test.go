@@ -17,42 +17,42 @@ func (w *swarm) untilCounted(n *node) {
 	}
 }
 
-func TestAFrozenTrainerIsFailedWithinSeconds(t *testing.T) {
-	for beats, within := range map[bool]time.Duration{true: 3500 * time.Millisecond, false: 5500 * time.Millisecond} {
+func TestAFrozenTrainerIsFencedWithinSecondsAndWorksAgainOnceItWakes(t *testing.T) {
+	for beats, within := range map[bool]time.Duration{true: 3500 * time.Millisecond, false: 7500 * time.Millisecond} {
 		w := newSwarm(t, line, 2)
 		n := w.nodes[2]
 		n.beats = beats
 		w.finish()
 		w.finish()
-		w.untilCounted(n)
+		for w.untilCounted(n); n.task == nil; {
+			w.tick()
+		}
 		n.frozenUntil = w.now.Add(time.Minute)
 		w.run(within)
 		w.wantFences(step.Failure)
-		for w.now.Before(n.frozenUntil.Add(time.Second)) {
+		for w.now.Before(n.frozenUntil.Add(-10 * time.Second)) {
 			w.finish()
 		}
-		if w.untilCounted(n); !slices.Equal(n.faults, []Fault{frozen}) {
-			t.Errorf("it was told %q", n.faults)
+		if stuck, isSilent := n.TrainerStuck(); stuck < 45*time.Second || isSilent != beats {
+			t.Errorf("it is stuck for %v, and silent: %v", stuck, isSilent)
 		}
+		w.run(10 * time.Second)
+		w.finish()
+		w.untilCounted(n)
 	}
 }
 
-func TestASlowTrainerIsNotFailed(t *testing.T) {
+func TestALoneSlowTrainerIsNotFailed(t *testing.T) {
 	for _, c := range []struct {
 		beats        bool
 		trial, takes time.Duration
-		faults       int
-	}{
-		{true, instant, 20 * time.Second, 0},
-		{false, 20 * time.Second, 20 * time.Second, 0},
-		{false, instant, 8 * time.Second, 1}, // it cannot be told from a frozen one until it has answered
-	} {
+	}{{true, instant, 20 * time.Second}, {false, 20 * time.Second, 20 * time.Second}, {false, instant, 8 * time.Second}} {
 		w := newSwarm(t, step.Shape{Stages: 1, Microbatches: 2}, 1)
 		n := w.nodes[0]
 		n.beats, n.takes = c.beats, c.takes
 		n.Trial(c.trial)
 		w.finish()
-		if w.finish(); len(n.faults) != c.faults {
+		if w.finish(); len(n.faults) > 0 {
 			t.Errorf("%+v: it was told %q", c, n.faults)
 		}
 	}

@@ -121,6 +121,10 @@ func (t *transport) pack(now time.Time, p *sending, aboutBytes int) Write {
 		wrapped := n.wrap(f)
 		w.add(wrapped)
 		n.noteSent(wireBytes(wrapped))
+		t.chunks++
+	}
+	if now.Sub(n.heardAt) < 2*heartbeatEvery { // its connection takes chunks, behind which an echo may be long in coming
+		n.unheard = 0
 	}
 	n.quota.spend(now, float64(w.bytes)/float64(max(1, w.bytes, len(p.Data))), t.usualRate)
 	if earliest := now.Add(-burst); n.readyAt.Before(earliest) {

@@ -14,8 +14,11 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 	}
 	s.excusePause(now)
 	account := s.worker.Report()
+	account.Pulse = s.pulse()
 	for i := range account.Steps {
-		account.Steps[i].Queued += s.queued(now, account.Steps[i].Key)
+		a := &account.Steps[i]
+		queued, onOthers := s.queued(now, a.Key)
+		a.Queued, a.OnOthers = a.Queued+queued, onOthers
 	}
 	report := message.FromReport(account)
 	for i, a := range account.Steps {

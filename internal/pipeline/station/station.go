@@ -6,6 +6,7 @@ package station
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -30,6 +31,8 @@ type Member interface {
 type Station struct {
 	// MostTasks is how many the trainer may have at once, over all steps.
 	MostTasks int
+	// HandedIn counts the chunks of the trainer's sums that the peer has read. That needs no lock.
+	HandedIn atomic.Uint64
 
 	transport
 	member  Member
@@ -163,7 +166,7 @@ func (s *Station) Tick(now time.Time) {
 	s.excusePause(now)
 	passed := now.Sub(s.tickedAt)
 	s.tickedAt = now
-	s.watchTrainer(passed)
+	s.timeTrainer(passed)
 	s.tick(now, passed)
 	s.settle(now)
 }

@@ -78,7 +78,7 @@ type node struct {
 func newSwarm(t testing.TB, shape step.Shape, each int) *swarm {
 	w := &swarm{
 		t: t, now: time.Unix(1e9, 0), shape: shape, plan: 1, latency: 2 * instant, delivered: map[step.Key][][]step.Contribution{},
-		queue: step.New(step.Config{Depth: 1, Patience: time.Minute}, 0, 1), freeAt: map[*Station]time.Time{},
+		queue: step.New(step.Config{Depth: 1}, 0, 1), freeAt: map[*Station]time.Time{},
 	}
 	for i := range shape.Stages * each {
 		w.nodes = append(w.nodes, w.newNode(uint64(i+1), 1, i/each))
@@ -98,6 +98,8 @@ func (w *swarm) Schedule() *allreduce.Schedule {
 }
 func (w *swarm) IsPast(number uint64) bool { return number <= w.decided }
 func (w *swarm) IsAwaited(step.Key) bool   { return true }
+
+func (w *swarm) Deadline(step.Key) time.Duration { return time.Minute }
 
 func (w *swarm) Plan(number, decided uint64) (step.Key, step.Shape, bool) {
 	return step.Key{Step: number, Plan: w.plan, Base: decided}, w.shape, true

@@ -39,6 +39,7 @@ type transport struct {
 	sightings  sightings
 	letters    []Letter
 
+	chunks     uint64 // that have left or arrived since the last tick
 	notes      uint64 // the number of the last
 	parcels    uint32 // likewise
 	usualRate  float64
@@ -182,9 +183,14 @@ func (t *transport) postAs(now time.Time, areRepeats bool) {
 }
 
 // queued counts the parcels of a step that wait for this peer's link, either way. One that waits for a grant is its receiver's.
-func (t *transport) queued(now time.Time, key step.Key) (count int) {
+// Those that are arriving, or whose receiver is unheard, may as well wait for the other end.
+func (t *transport) queued(now time.Time, key step.Key) (count, onOthers int) {
 	for _, p := range t.outbox {
-		if p.Key == key && !p.to.readyAt.After(now) {
+		switch {
+		case p.Key != key || p.to.readyAt.After(now):
+		case now.Sub(p.to.heardAt) > 2*heartbeatEvery:
+			onOthers++
+		default:
 			count++
 		}
 	}
@@ -194,11 +200,11 @@ func (t *transport) queued(now time.Time, key step.Key) (count int) {
 		}
 		for slot := range n.arriving {
 			if slot.Entry == key.Entry && n.unheard < heartbeatEvery {
-				count++
+				onOthers++
 			}
 		}
 	}
-	return count
+	return count + onOthers, onOthers
 }
 
 // Letters returns, once, the frames that are to be posted.

@@ -249,7 +249,9 @@ func TestAParcelThatWaitsForAGrantIsNotHeldAgainstItsSender(t *testing.T) {
 	var here, there int
 	for range looks {
 		w.run(TickEvery)
-		here, there = here+min(1, sender.queued(w.now, key)), there+min(1, receiver.queued(w.now, key))
+		atSender, _ := sender.queued(w.now, key)
+		atReceiver, _ := receiver.queued(w.now, key)
+		here, there = here+min(1, atSender), there+min(1, atReceiver)
 	}
 	if len(sender.outbox) == 0 || here > 0 || there < looks/2 {
 		t.Errorf("with %d parcels waiting, the sender has a queue at %d of %d looks, and the receiver at %d", len(sender.outbox), here, looks, there)

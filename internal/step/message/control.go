@@ -1,6 +1,9 @@
 package message
 
 import (
+	"math"
+	"time"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/step"
 )
@@ -49,14 +52,29 @@ func toSeat(peer, life uint64, number uint32) step.Seat {
 
 // FromReport leaves to the peer the fields that package worker does not know.
 func FromReport(r step.Report) *pb.WorkReport {
-	return &pb.WorkReport{Version: r.Version, Steps: each(r.Steps, func(a step.Account) *pb.SeatAccount {
+	return &pb.WorkReport{Version: r.Version, Pulse: fromPulse(r.Pulse), Steps: each(r.Steps, func(a step.Account) *pb.SeatAccount {
 		return &pb.SeatAccount{
 			Key: FromKey(a.Key), Seat: uint32(a.Seat), Granted: a.Granted, Counted: FromCells(a.Counted),
 			Contributions: each(a.Contributions, FromContribution), Yielded: FromCells(a.Yielded), LeftOut: FromCells(a.LeftOut),
-			Rejected: each(a.Rejected, fromShare), Queued: uint32(a.Queued), Begun: uint32(a.Begun),
+			Rejected: each(a.Rejected, fromShare), Queued: uint32(a.Queued), OnOthers: uint32(a.OnOthers), Begun: uint32(a.Begun),
 			Closed: a.Closed, Failed: a.Failed, Refused: FromCells(a.Refused),
 		}
 	})}
+}
+
+func fromPulse(p step.Pulse) *pb.Pulse {
+	return &pb.Pulse{Moves: p.Moves, Busy: p.IsBusy, Between: p.IsBetween, QuietMs: uint32(min(p.Quiet.Milliseconds(), math.MaxUint32))}
+}
+
+func toPulse(m *pb.Pulse) step.Pulse {
+	return step.Pulse{Moves: m.GetMoves(), IsBusy: m.GetBusy(), IsBetween: m.GetBetween(), Quiet: time.Duration(m.GetQuietMs()) * time.Millisecond}
+}
+
+func toHad(m *pb.Sighting) step.Had {
+	if m.GetBackward() {
+		return step.Had{From: m.Id, Parcels: step.Parcels{Gradients: int(m.Microbatches)}}
+	}
+	return step.Had{From: m.GetId(), Parcels: step.Parcels{Activations: int(m.GetMicrobatches())}}
 }
 
 // A Width says how many cells a stage can have in a step. It is 0 for a key that is not known.
@@ -64,14 +82,14 @@ type Width func(step.Key) int
 
 // ToReport takes the sender from the caller.
 func ToReport(m *pb.WorkReport, from step.Worker, widthOf Width) step.Report {
-	return step.Report{From: from, Version: m.GetVersion(), Steps: each(m.GetSteps(), func(a *pb.SeatAccount) step.Account {
+	return step.Report{From: from, Version: m.GetVersion(), Pulse: toPulse(m.GetPulse()), Steps: each(m.GetSteps(), func(a *pb.SeatAccount) step.Account {
 		key := ToKey(a.Key)
 		width := widthOf(key)
 		contribution := func(c *pb.Contribution) step.Contribution { return ToContribution(c, from.Peer, width) }
 		return step.Account{
 			Key: key, Seat: int(a.Seat), Granted: a.Granted, Counted: ToCells(a.Counted, width),
 			Contributions: each(a.Contributions, contribution), Yielded: ToCells(a.Yielded, width), LeftOut: ToCells(a.LeftOut, width),
-			Rejected: toShares(a.Rejected, width), Queued: int(a.Queued), Begun: int(a.Begun),
+			Rejected: toShares(a.Rejected, width), Queued: int(a.Queued), OnOthers: int(a.OnOthers), Begun: int(a.Begun), Had: each(a.Sightings, toHad),
 			Closed: a.Closed, Failed: a.Failed, Refused: ToCells(a.Refused, width),
 		}
 	})}
