@@ -3128,7 +3128,9 @@ type Receipt_Member struct {
 	Agreement *float32 `protobuf:"fixed32,212,opt,name=agreement,proto3,oneof" json:"agreement,omitempty"`
 	// Its contribution was safe, but it did not report holding the result.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	OnDisk      bool `protobuf:"varint,7,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	// In a pipeline: its trainer names no state, and has not asked for the step.
+	Unasked bool `protobuf:"varint,1130,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	OnDisk  bool `protobuf:"varint,7,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
 	// With a target: how its contribution was coded.
 	Coding []*Range `protobuf:"bytes,8,rep,name=coding,proto3" json:"coding,omitempty"`
 	// Its trainer's word, if the conductor heard any.
@@ -3230,6 +3232,13 @@ func (x *Receipt_Member) GetAgreement() float32 {
 func (x *Receipt_Member) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Receipt_Member) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
 	}
 	return false
 }
@@ -3755,7 +3764,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vweight_left\x18\x02 \x01(\x01H\x01R\n" +
 	"weightLeft\x88\x01\x01B\x10\n" +
 	"\x0e_learning_rateB\x0e\n" +
-	"\f_weight_left\"\xf8\x15\n" +
+	"\f_weight_left\"\x93\x16\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -3817,7 +3826,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"resultNorm\x12.\n" +
 	"\x06course\x18\xd2\x05 \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
-	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xc8\x03\n" +
+	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xe3\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3827,7 +3836,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0eclaimed_weight\x18\xd2\x01 \x01(\x01R\rclaimedWeight\x12\x13\n" +
 	"\x04size\x18\xd3\x01 \x01(\x02R\x04size\x12\"\n" +
 	"\tagreement\x18\xd4\x01 \x01(\x02H\x00R\tagreement\x88\x01\x01\x12 \n" +
-	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x17\n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x19\n" +
+	"\aunasked\x18\xea\b \x01(\bR\aunasked\x12\x17\n" +
 	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12,\n" +
 	"\x06coding\x18\b \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x01R\x04loss\x88\x01\x01\x12A\n" +

@@ -33,7 +33,7 @@ type cache struct {
 	results  []*Result
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
-	owed     map[uint64]uint64     // by such a member: its last step
+	owed     map[uint64]uint64     // by such a member: the first step that it may lack
 	passed   map[uint64]uint64     // by any trainer of the last receipts: a step whose result it is known to have had
 
 	sharing       sharing
@@ -124,6 +124,8 @@ func (a *cache) noteOwed(receipt *pb.Receipt) {
 	for _, member := range receipt.Members {
 		switch id := member.GetId(); {
 		case receipt.Step < a.owed[id]:
+		case member.GetUnasked() && !receipt.Stateful:
+			a.owed[id] = cmp.Or(a.owed[id], receipt.Step)
 		case member.GetUnconfirmed() && !receipt.Stateful:
 			a.owed[id] = receipt.Step
 		default:
@@ -143,7 +145,9 @@ func (a *cache) notePassed(receipt *pb.Receipt) {
 	}
 	for _, member := range receipt.Members {
 		step := receipt.Step
-		if member.GetUnconfirmed() {
+		if member.GetUnasked() {
+			step = oldest
+		} else if member.GetUnconfirmed() {
 			step--
 		}
 		a.passed[member.GetId()] = max(a.passed[member.GetId()], step)

@@ -89,6 +89,19 @@ func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
 	}
 }
 
+func TestResultsAreKeptFromTheFirstThatAMembersTrainerHasNotAskedFor(t *testing.T) {
+	for _, isBack := range []bool{false, true} {
+		isKept := isKeptUntil(t, 110, 1<<30, func(m *member.Member) {
+			for step := range uint64(50) {
+				m.Decide(&pb.Receipt{Step: 2 + step, Members: []*pb.Receipt_Member{{Id: 4, Unasked: !isBack || step < 49}}})
+			}
+		})
+		if isKept == isBack {
+			t.Errorf("its trainer is back: %v, and the first result is kept: %v", isBack, isKept)
+		}
+	}
+}
+
 // laterDeaths has one more member lack the result in each of the next steps.
 func laterDeaths(steps uint64) func(*member.Member) {
 	return func(m *member.Member) {

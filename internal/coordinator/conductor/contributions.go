@@ -63,6 +63,12 @@ func (s *stage) lists(seat *seat) bool {
 	return slices.ContainsFunc(s.listed, func(c step.Contribution) bool { return c.Peer == seat.id })
 }
 
+// hasYetToAsk is true of a trainer that names no state, and has let a pipeline's step go by. No checkpoint can stand in for its result.
+func (s *seat) hasYetToAsk() bool {
+	hasAsked := s.stint().IsThere() || s.stint().HasGone() || s.last.GetWork().GetIdle()
+	return s.stage.isPipelined() && !s.hasStanding() && !hasAsked && s.Weight() == 0
+}
+
 // mayCount reports whether the step has a place for a hand-in with these contributions and this weight.
 func (s *seat) mayCount(contributions []step.Contribution, weight float64) bool {
 	sum := 0.0

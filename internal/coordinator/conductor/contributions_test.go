@@ -261,3 +261,14 @@ func TestAReceiptHasTheCellsThatWereCheckedAndNotAPeersList(t *testing.T) {
 		t.Errorf("the receipt has %d bytes, and the schedule %d", proto.Size(s.outcome), proto.Size(s.schedule))
 	}
 }
+
+func TestAReceiptSaysWhoseTrainerWithoutAStateHasNotAskedForTheStep(t *testing.T) {
+	s := newSwiftScript(t, 4)
+	for _, isBusy := range []bool{false, true, true, false} {
+		s.peers[3].hand.IsAbsent = isBusy
+		s.finishStep()
+		if s.checkWhole(); s.outcome.Members[3].Unasked != isBusy || s.outcome.Members[0].Unasked {
+			t.Errorf("it is busy: %v, and the receipt is %v", isBusy, s.outcome)
+		}
+	}
+}

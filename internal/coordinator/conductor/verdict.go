@@ -71,6 +71,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		member := &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
 			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss, Contributions: seat.makeup(),
+			Unasked: seat.hasYetToAsk(),
 		}
 		receipt.Members = append(receipt.Members, member)
 	}
