@@ -35,3 +35,20 @@ func TestDeepSeeds(t *testing.T) {
 		t.Errorf("hardly any step was computed three ahead, or no leader was replaced: %+v", s)
 	}
 }
+
+var plantedDeepBugs = []plantedBug{
+	{"a third step takes a state from before an abort", []edit{
+		{"../coordinator/conductor/passage.go", "earliest = s.last.Key.Base", "earliest -= min(1, earliest)"},
+	}},
+}
+
+func TestDeepStormSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Training.LookingAhead().GoingDeep(), *seeds/20); s.Deep == 0 || s.Aborts == 0 {
+		t.Errorf("no step was computed three ahead, or none aborted: %+v", s)
+	}
+}
+
+func TestPlantedDeepBugs(t *testing.T) {
+	plantAll(t, plantedDeepBugs, Training.LookingAhead().GoingDeep(), "^TestDeepStormSeeds$")
+}
