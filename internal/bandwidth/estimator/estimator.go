@@ -45,8 +45,11 @@ type peer struct {
 	reach   [2]reach // by way, in the tick in progress
 	votes   int      // likewise: against its place, less those for it
 
-	hello                       *pb.Hello
-	traffic                     *pb.Traffic
+	hello   *pb.Hello
+	traffic *pb.Traffic
+	// These are of that. To look them up there took half of the time of all questions.
+	budget                      float64
+	isShared                    bool
 	reportedAt, heardAt, wokeAt time.Time
 }
 
@@ -88,6 +91,7 @@ func (e *Estimator) Hear(now time.Time, id uint64, traffic *pb.Traffic) {
 		return
 	}
 	p.traffic, p.reportedAt = traffic, now
+	p.budget, p.isShared = sane(traffic.Uplink.GetBudget()), traffic.Uplink.GetShared()
 	for _, n := range traffic.Neighbours {
 		if other := e.peers[n.GetId()]; other != nil && n.GetReceivedBytes() > 0 {
 			other.overhear(now.Add(-awayAfter / 4))

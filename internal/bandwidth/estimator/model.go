@@ -10,22 +10,21 @@ import (
 
 // Up describes a peer's uplink. Its pace is the one that the peer has found for itself.
 func (e *Estimator) Up(id uint64) bandwidth.Link {
-	p := e.peer(id)
-	own, cause := p.traffic.GetUplink(), bandwidth.Line
-	if own.GetShared() {
+	p, cause := e.peer(id), bandwidth.Line
+	if p.isShared {
 		cause = bandwidth.Household
 	}
-	link := p.up.link(e.now, cmp.Or(e.typicalUp, p.guess()), cause)
-	link.Pace = cmp.Or(sane(own.GetBudget()), link.Pace)
+	link := p.up.link(e.now, p.guess(e.typicalUp), cause)
+	link.Pace = cmp.Or(p.budget, link.Pace)
 	return within(link, p.hello.GetUpLimit())
 }
 
 // Down describes a peer's downlink. Few lines are slower down than up, so one that was never full is taken not to be.
 func (e *Estimator) Down(id uint64) bandwidth.Link {
 	p := e.peer(id)
-	link := p.down.link(e.now, max(cmp.Or(e.typicalDown, p.guess()), p.up.proven), bandwidth.Line)
+	link := p.down.link(e.now, max(p.guess(e.typicalDown), p.up.proven), bandwidth.Line)
 	if !link.Limited {
-		link.Pace = max(link.Pace, sane(p.traffic.GetUplink().GetBudget()))
+		link.Pace = max(link.Pace, p.budget)
 	}
 	return within(link, p.hello.GetDownLimit())
 }
@@ -52,7 +51,12 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-func (p *peer) guess() float64 { return max(bandwidth.FirstGuess, sane(p.hello.GetDeclared())) }
+func (p *peer) guess(typical float64) float64 {
+	if typical != 0 {
+		return typical
+	}
+	return max(bandwidth.FirstGuess, sane(p.hello.GetDeclared()))
+}
 
 // within holds a link to the ceiling that its volunteer has set, if there is one.
 func within(link bandwidth.Link, ceiling float32) bandwidth.Link {

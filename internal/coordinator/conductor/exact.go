@@ -24,7 +24,7 @@ func (c *Conductor) TakeExtras(extras []quantize.Span) bool {
 		if s.hasBytesMoving() || s.isDecided() {
 			return false
 		}
-		s.changed = true
+		s.changed, s.frameSizes = true, frameSizes{}
 	}
 	c.extras = extras
 	return true

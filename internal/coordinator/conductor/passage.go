@@ -136,13 +136,13 @@ func (c *commons) oldest() *passage {
 
 // muster shows the crews their peers. After a takeover, one that has yet to be heard is taken to be the worker that the table has.
 func (c *Conductor) muster(now time.Time, p *passage) {
-	oldest, seated := c.oldest(), map[uint64]step.Worker{}
+	oldest, seated := c.oldest(), make(map[uint64]step.Worker, len(p.seats))
 	if p.work != nil {
 		p.seats = p.work.Seats()
 	}
 	for _, seat := range p.seats {
 		if stint := p.crews[seat.Stage].Stints[seat.Peer]; stint != nil {
-			stint.HasWorked = true
+			stint.HasWorked, stint.IsFenced = true, seat.Fault != 0
 		}
 		if seat.Fault == 0 {
 			seated[seat.Peer] = seat.Worker
@@ -150,6 +150,7 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 	}
 	peers := make([][]crew.Peer, len(c.stages))
 	for stage, own := range p.crews {
+		peers[stage] = make([]crew.Peer, 0, len(own.IDs))
 		for _, id := range own.IDs {
 			v := c.volunteer(now, id)
 			worker := step.Worker{Peer: id, Incarnation: cmp.Or(v.last.GetLife(), seated[id].Incarnation)}
@@ -173,9 +174,10 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 		Grace: grace, LongestGrace: max(grace, deadline/2), Mixes: slices.ContainsFunc(c.stages, func(s *stage) bool { return guard.Quarrels(guard.Of(s.last)) != nil }),
 	})
 	for stage, candidates := range p.roster.Stages {
+		bytes := c.stages[stage].leastBytes(outbound)
 		for i, candidate := range candidates {
 			candidates[i].IsUnready = !p.crews[stage].Stints[candidate.Peer].IsReady()
-			candidates[i].UploadS = c.stages[stage].leastBytes(outbound) / max(1, c.estimator.Up(candidate.Peer).Likely)
+			candidates[i].UploadS = bytes / max(1, c.estimator.Up(candidate.Peer).Likely)
 		}
 	}
 	c.listTheSilent(now, p)
@@ -208,8 +210,12 @@ func (s *stage) withoutTheDying(now time.Time, own *crew.Crew, peers []crew.Peer
 	isDoubtful := func(p crew.Peer) bool {
 		return s.volunteers[p.Peer].Unheard(now) > presumeAfter || isLeftBehind(s.volunteers[p.Peer])
 	}
-	doubtful, heard := those(peers, isDoubtful), slices.DeleteFunc(slices.Clone(peers), isDoubtful)
-	if len(doubtful) != 1 || !slices.ContainsFunc(heard, func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() }) {
+	doubtful := those(peers, isDoubtful)
+	if len(doubtful) != 1 {
+		return peers
+	}
+	heard := slices.DeleteFunc(slices.Clone(peers), isDoubtful)
+	if !slices.ContainsFunc(heard, func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() }) {
 		return peers
 	}
 	if v := s.volunteers[doubtful[0].Peer]; isLeftBehind(v) || s.allChurn.Fatality(now, &v.life) >= leastFatality {
@@ -219,10 +225,7 @@ func (s *stage) withoutTheDying(now time.Time, own *crew.Crew, peers []crew.Peer
 }
 
 // isFenced reports whether the peer has had seats in the stage's step, and has none left.
-func (s *seat) isFenced() bool {
-	own := s.inTable()
-	return own != nil && own[len(own)-1].Fault != 0
-}
+func (s *seat) isFenced() bool { return s.stint().IsFenced }
 
 // inTable lists the peer's seats in the table of the stage's step, as of the last tick.
 func (s *seat) inTable() []step.SeatView {

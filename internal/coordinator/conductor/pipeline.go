@@ -76,7 +76,7 @@ func (c *Conductor) lead(now time.Time) {
 	if len(c.passages) == 0 || c.isRecovering() {
 		return
 	}
-	for _, p := range c.passages {
+	for _, p := range c.inUse() {
 		c.muster(now, p)
 	}
 	if c.writing == nil {
@@ -114,6 +114,15 @@ func (c *Conductor) Entered(now time.Time, write *Write) {
 	}
 	c.turnPassages(now)
 	c.lead(now)
+}
+
+// inUse leaves out a third passage that no trainer is there for, as in most runs.
+func (c *commons) inUse() []*passage {
+	isWanted := func(own *crew.Crew) bool { return own.Has((*crew.Stint).IsThere) }
+	if len(c.passages) > 2 && c.passages[2].work == nil && !slices.ContainsFunc(c.passages[2].crews, isWanted) {
+		return c.passages[:2]
+	}
+	return c.passages
 }
 
 // A world answers the queue.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -223,12 +224,26 @@ func (s *stage) uploads(now time.Time) precision.Progress {
 	return p
 }
 
+// frameSizes are by bits, and 0 until they are known. A tick needs ten for each of thousands of flows.
+// Stages that run side by side may both ask for those of a third.
+type frameSizes struct {
+	plain, withExtras [math.MaxUint8 + 1]atomic.Int64
+}
+
 // frameBytes is the size of a chunk in some bits, which are 0 without a target.
 func (s *stage) frameBytes(bits quantize.Bits) float64 {
-	if bits == 0 {
-		return float64(s.layout.Size(0))
+	size := &s.frameSizes.plain[bits]
+	if s.exact().Len() > 0 {
+		size = &s.frameSizes.withExtras[bits]
 	}
-	return precision.FrameBytes(s.vector(), bits)
+	switch {
+	case size.Load() > 0:
+	case bits == 0:
+		size.Store(int64(s.layout.Size(0)))
+	default:
+		size.Store(int64(precision.FrameBytes(s.vector(), bits)))
+	}
+	return float64(size.Load())
 }
 
 // resultsBytes is the size of so many results or means.

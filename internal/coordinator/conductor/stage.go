@@ -26,6 +26,7 @@ const paceEvery = pacer.Every
 type stage struct {
 	*commons
 	layout        vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
+	frameSizes    frameSizes
 	index         int
 	last          *pb.Receipt
 	lastSeatOf    map[uint64]*seat     // of that receipt's step, if this conductor decided it

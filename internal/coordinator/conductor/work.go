@@ -40,7 +40,7 @@ func (c *Conductor) instruct(now time.Time) {
 		hasNews[worker.Peer] = true
 	}
 	var ids []uint64
-	for _, p := range c.passages {
+	for _, p := range c.inUse() {
 		for _, own := range p.crews {
 			ids = append(ids, own.IDs...)
 			for _, id := range own.Clear() {

@@ -29,6 +29,8 @@ type Crew struct {
 type Stint struct {
 	// HasWorked says that it has had a seat, or may have had one under an earlier leader.
 	HasWorked bool
+	// IsFenced says that it has none left, as of the last roster.
+	IsFenced bool
 	// Misweighed is what is held against its weight, or nil.
 	Misweighed *Blame
 
