@@ -9,12 +9,15 @@ type Trained struct {
 	// Editions, only in a Run, are all that have ever committed a step, and LastEdition the one that did so last.
 	Editions    []uint64 `json:"editions,omitempty"`
 	LastEdition *uint64  `json:"last_edition,omitempty"`
+	// GapEditions, only in a Run, are those that the gaps name.
+	GapEditions []uint64 `json:"gap_editions,omitempty"`
 }
 
 // A Place is where a step's microbatches begin in the run's data. An aborted step's place comes again, until that has
 // failed four times.
 type Place struct {
 	First uint64 `json:"first"`
-	// Each of the Gaps is a count of trained microbatches, and by how many skipped ones all that is due from there on comes later.
-	Gaps [][2]uint64 `json:"gaps,omitempty"`
+	// Gaps are in the order in which they were made. Each has a count of trained microbatches, how many that were due from there
+	// on have been skipped, the edition that read those, and how often that happened again at once.
+	Gaps [][4]uint64 `json:"gaps,omitempty"`
 }

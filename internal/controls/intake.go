@@ -86,17 +86,18 @@ func IntakeAfter(run *pb.Settings, before *pb.Intake, r *pb.Receipt, kept *pb.In
 		t.Skipped += size
 	case r.Rollback() == nil && mayBeTheData(r, hasTrained):
 		if t.Tries++; t.Tries == mostTries {
-			// What is due amid these microbatches stays where it is, or some of them would come again.
-			t.Skipped, t.Gaps, t.Tries = t.Skipped+size, withGap(before, t.Microbatches+size, size), 0
+			t.Gaps = withGap(t, size, r.Edition.GetNumber())
+			t.Skipped, t.Tries = t.Skipped+size, 0
 		}
 	}
 	if r.Rollback() != nil && kept != nil {
 		givenUp := t.Microbatches - min(kept.Microbatches, t.Microbatches)
 		t.Before, t.Steps, t.Weight, t.Tries = kept.Before, kept.Steps, kept.Weight, 0
-		t.Microbatches, t.Lost, t.Skipped = t.Microbatches-givenUp, kept.Lost, t.Skipped+givenUp
+		t.Microbatches, t.Lost = t.Microbatches-givenUp, kept.Lost
 		if byPlace && givenUp > 0 {
-			t.Gaps = withGap(before, t.Microbatches, givenUp)
+			t.Gaps = withGap(t, givenUp, t.GetLastEdition())
 		}
+		t.Skipped += givenUp
 	}
 	return t
 }
@@ -108,25 +109,21 @@ func mayBeTheData(r *pb.Receipt, hasEditionTrained bool) bool {
 	return r.Key != nil && cause != step.Cancelled && (hasEditionTrained || cause == step.RefusedTwice)
 }
 
-// withGap gives an intake's gaps and one more, which takes in all that are no earlier.
-// No gap may move what the model has already reached, or a source of a mixture would go back.
-func withGap(t *pb.Intake, from, microbatches uint64) (gaps []*pb.Gap) {
-	unlisted := t.Skipped
+// withGap gives an intake's gaps and one more, which begins where its model is. No gap ever changes what has been read before
+// it, so each source of a mixture goes on from where it was (journal/1170-each-source-skips-its-own.md).
+func withGap(t *pb.Intake, microbatches, edition uint64) []*pb.Gap {
+	added := &pb.Gap{From: t.Microbatches + t.Skipped, Microbatches: microbatches, Edition: edition}
 	for _, gap := range t.Gaps {
-		unlisted -= gap.Microbatches
+		added.From -= gap.Microbatches * (1 + gap.Repeats)
 	}
-	added := &pb.Gap{From: from + unlisted, Microbatches: microbatches}
-	for _, gap := range t.Gaps {
-		if gap.From < added.From {
-			gaps = append(gaps, gap)
-		} else {
-			added.Microbatches += gap.Microbatches
-		}
+	earlier := slices.Clone(t.Gaps)
+	if n := len(earlier) - 1; n >= 0 && earlier[n].From == added.From && earlier[n].Microbatches == microbatches && earlier[n].Edition == edition {
+		added.Repeats, earlier = earlier[n].Repeats+1, earlier[:n]
 	}
-	if len(gaps) < mostGaps {
-		gaps = append(gaps, added)
+	if len(earlier) == mostGaps {
+		return earlier
 	}
-	return gaps
+	return append(earlier, added)
 }
 
 // RetriesSamples reports whether a pipeline that goes by its place has had an abort that its samples may have caused.

@@ -76,7 +76,7 @@ func TestSizesAndPlacesFollowWhatHasBeenTrainedOn(t *testing.T) {
 			}
 			if own.Place != nil {
 				for _, gap := range own.Place.Gaps {
-					skipped += gap.Microbatches
+					skipped += gap.Microbatches * (1 + gap.Repeats)
 				}
 				if now.first = own.Place.First; now.first != had+skipped {
 					t.Fatalf("seed %d: step %d is at %v, after %d microbatches", seed, number, own.Place, had)
@@ -150,26 +150,32 @@ func TestAnUpgradedRunGoesOnWithItsNumbers(t *testing.T) {
 	}
 }
 
+// A trainer takes a place for what was due so long after the last gap's start, so that must never go back but by a listed gap.
 func TestNoGapMovesWhatTheModelHasReached(t *testing.T) {
-	placeOf := func(due uint64, gaps []*pb.Gap) uint64 {
-		place := due
-		for _, gap := range gaps {
-			if gap.From <= due {
-				place += gap.Microbatches
+	listed := func(place *pb.Place) (runs [][2]uint64, due uint64) {
+		due = place.First
+		for _, gap := range place.Gaps {
+			for range 1 + gap.Repeats {
+				runs, due = append(runs, [2]uint64{gap.From, gap.From + gap.Microbatches}), due-gap.Microbatches
 			}
 		}
-		return place
+		return runs, due
 	}
 	p := newPipe(true, wire.Level11)
-	for round := range 2 * mostGaps {
+	for round := range 3 * mostGaps {
+		if round%3 < 2 {
+			p.decide("", nil)
+		}
+		kept := p.last.Step
 		p.decide("", nil)
-		kept, reached := p.last.Step, p.ahead(1).Place
-		p.decide("", nil)
+		was, reached := listed(p.ahead(1).Place)
 		p.decide(step.Cancelled, &pb.Rollback{ToStep: kept, AtStep: kept + 2})
-		for due := uint64(0); placeOf(due, reached.Gaps) < reached.First; due += 7 {
-			if was, is := placeOf(due, reached.Gaps), placeOf(due, p.last.Intake.Gaps); is != was || len(p.last.Intake.Gaps) > mostGaps {
-				t.Fatalf("rewind %d moves what was due at %d from %d to %d", round, due, was, is)
-			}
+		is, due := listed(p.ahead(1).Place)
+		if due != reached {
+			was = append(was, [2]uint64{due, reached})
+		}
+		if gaps := len(p.last.Intake.Gaps); !slices.Equal(is, was) || gaps > mostGaps || due == reached && gaps < mostGaps {
+			t.Fatalf("rewind %d, from %d to %d, leaves the gaps %v, and not %v", round, reached, due, is, was)
 		}
 	}
 }

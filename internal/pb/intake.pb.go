@@ -155,11 +155,15 @@ func (x *Intake) GetLastEdition() uint64 {
 	return 0
 }
 
-// A Gap is a run of skipped microbatches. What is due once the model has had so many others comes that much later.
+// A Gap is a run of skipped microbatches: those that were due once the model had had so many others.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Microbatches  uint64                 `protobuf:"varint,2,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	From         uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Microbatches uint64                 `protobuf:"varint,2,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	// The edition that read them, whose settings say of which sources they were.
+	Edition uint64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	// How often as many more were then skipped in the same way.
+	Repeats       uint64 `protobuf:"varint,4,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +208,20 @@ func (x *Gap) GetFrom() uint64 {
 func (x *Gap) GetMicrobatches() uint64 {
 	if x != nil {
 		return x.Microbatches
+	}
+	return 0
+}
+
+func (x *Gap) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Gap) GetRepeats() uint64 {
+	if x != nil {
+		return x.Repeats
 	}
 	return 0
 }
@@ -279,10 +297,12 @@ const file_swarmweave_v1_intake_proto_rawDesc = "" +
 	"\beditions\x18\n" +
 	" \x03(\x04R\beditions\x12&\n" +
 	"\flast_edition\x18\v \x01(\x04H\x00R\vlastEdition\x88\x01\x01B\x0f\n" +
-	"\r_last_edition\"=\n" +
+	"\r_last_edition\"q\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\"\n" +
-	"\fmicrobatches\x18\x02 \x01(\x04R\fmicrobatches\"E\n" +
+	"\fmicrobatches\x18\x02 \x01(\x04R\fmicrobatches\x12\x18\n" +
+	"\aedition\x18\x03 \x01(\x04R\aedition\x12\x18\n" +
+	"\arepeats\x18\x04 \x01(\x04R\arepeats\"E\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12&\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.swarmweave.v1.GapR\x04gapsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"

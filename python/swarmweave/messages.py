@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, fields
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from .errors import Error
 
@@ -25,22 +25,28 @@ class Trained(Message):
     edition_before: int = 0
     editions: Sequence[int] = ()  # only in a `Run`: all that have ever committed a step
     last_edition: int | None = None  # and the one that did so last
+    gap_editions: Sequence[int] = ()  # and those that the gaps name
+
+
+class Gap(NamedTuple):
+    """Microbatches that were due once the model had had `since` others, and that an edition read in vain."""
+
+    since: int
+    microbatches: int
+    edition: int = 0
+    repeats: int = 0  # how often that happened again at once, each time with fresh samples
 
 
 @dataclass(frozen=True)
 class Place(Message):
-    """Where a step's microbatches begin in the run's data.
-
-    Each of the `gaps` is a count of trained microbatches, and by how many skipped ones all that is due from there on
-    comes later.
-    """
+    """Where a step's microbatches begin in the run's data, and what has been skipped before that, in order."""
 
     first: int
-    gaps: tuple[tuple[int, int], ...] = ()
+    gaps: tuple[Gap, ...] = ()
 
     @classmethod
     def parse(cls, json: Json) -> Self:
-        return cls(json["first"], tuple(map(tuple, json.get("gaps", ()))))
+        return cls(json["first"], tuple(map(Gap._make, json.get("gaps", ()))))
 
     @classmethod
     def of(cls, step: Json) -> Self:

@@ -9,6 +9,7 @@ from test_pretraining import add_source, run  # noqa: F401
 from test_true_model import job_of, small
 
 import swarmweave
+from swarmweave.messages import Gap
 from swarmweave.torch import sample_at
 from swarmweave.train import loops
 from swarmweave.train.__main__ import main
@@ -112,13 +113,53 @@ def test_an_aborted_steps_samples_come_again(run, taken, monkeypatch):  # noqa: 
     assert [{*taken[r.step, n].values()} for r in steps for n in (0, 1)] == [{each} for each in in_order(job.data)[:12]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/a-rewind-across-a-row-repeats-its-samples.md"
-)
 def test_a_rewind_across_a_row_passes_over_what_it_has_given_up():
     mixture = Mixture([[0, 1, 0], [20, 1, 1]])
     given_up = set(map(mixture.at, range(17, 26)))
-    assert given_up.isdisjoint(map(mixture.delayed([(17, 9)], 1).at, range(26, 50)))
+    assert given_up.isdisjoint(map(mixture.after([Gap(17, 9)], 1, lambda _: mixture).at, range(26, 50)))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_source_is_read_in_order_through_drawn_rewinds_and_editions(seed):
+    chance, editions, gaps, given, due, place, rows = random.Random(seed), [], [], [0, 0, 0], 0, 0, 1 + seed % 3
+
+    def read(start, end):
+        nonlocal place
+        stream = editions[-1].after(gaps, rows, editions.__getitem__)
+        for sample in range(start * rows, end * rows):
+            source, before = stream.at(place)
+            assert (source, before) == (editions[-1].at(sample)[0], given[source])
+            given[source], place = before + 1, place + 1
+
+    for _ in range(12):
+        if not editions or chance.random() < 0.5:  # just after a gap, any rows will do
+            sources, starts = chance.randint(1, 3), [0, *sorted(chance.sample(range(1, 60), 3))]
+            weights = [chance.sample([1, *chance.choices([0, 2, 5], k=sources - 1)], sources) for _ in starts]
+            editions.append(Mixture([[start, *row] for start, row in zip(starts, weights, strict=True)]))
+        read(due, reached := due + chance.randint(1, 20))
+        due = chance.randrange(reached)
+        gaps.append(Gap(due, reached - due, len(editions) - 1))
+        for repeats in range(chance.randrange(3)):
+            read(due, reached)
+            gaps[-1] = Gap(due, reached - due, len(editions) - 1, 1 + repeats)
+
+
+def test_a_row_may_change_after_a_rewind_across_it(run, taken, monkeypatch):  # noqa: F811
+    given = {"stages": 2, "microbatches": 1, "steps": 999, "schedule": "constant", "data": ["tokens", "more"]}
+    report = run.report
+
+    def report_and_rewind(receipt, *more):
+        if run.until and receipt and receipt.stage == 0 and receipt.step >= run.until:
+            run.swarm.control("rewind", to=0, yes=True)
+        report(receipt, *more)
+
+    monkeypatch.setattr(loops, "_report", report_and_rewind)
+    job = run.train(until=10, mixture=[[0, 1, 0], [7 * SAMPLE_TOKENS, 0, 1]], **given)
+    run.train(mixture=[[0, 1, 0], [5 * SAMPLE_TOKENS, 0, 1]], **given | {"steps": 8})
+    first, second = map(in_order, job.sources)
+    samples = [sample for each in run.commits() for sample in {*taken[each.step, 0].values()}]
+    given_up = len(samples) - 8 - 7
+    assert given_up >= 3 and samples == first[:7] + second[:given_up] + first[7:12] + second[given_up : given_up + 3]
 
 
 def refused(run, why, **given):  # noqa: F811

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -10,7 +12,13 @@ func Trained(t *pb.Intake) *trainer.Trained {
 	if t == nil {
 		return nil
 	}
-	return &trainer.Trained{Steps: t.Steps, Weight: t.Weight, Editions: t.Editions, EditionBefore: t.EditionBefore, LastEdition: t.LastEdition}
+	trained := &trainer.Trained{Steps: t.Steps, Weight: t.Weight, Editions: t.Editions, EditionBefore: t.EditionBefore, LastEdition: t.LastEdition}
+	for _, gap := range t.Gaps {
+		if !slices.Contains(trained.GapEditions, gap.Edition) {
+			trained.GapEditions = append(trained.GapEditions, gap.Edition)
+		}
+	}
+	return trained
 }
 
 // Place is one as trainers see it. It may be nil.
@@ -20,7 +28,7 @@ func Place(p *pb.Place) *trainer.Place {
 	}
 	place := &trainer.Place{First: p.First}
 	for _, gap := range p.Gaps {
-		place.Gaps = append(place.Gaps, [2]uint64{gap.From, gap.Microbatches})
+		place.Gaps = append(place.Gaps, [4]uint64{gap.From, gap.Microbatches, gap.Edition, gap.Repeats})
 	}
 	return place
 }

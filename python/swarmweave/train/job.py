@@ -3,7 +3,7 @@
 import copy
 import functools
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, cast
 
 import torch
@@ -11,6 +11,7 @@ from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedConfig
 
 from ..errors import Error
+from ..messages import Gap
 from ..torch import Part, ShortVectors, causal_lm, sample_at
 from ..torch.activations import Codec
 from ..torch.joined import join
@@ -30,6 +31,8 @@ class Job:
         # The number of each source's first sample, as `samples` takes them.
         self.firsts = [0, *itertools.accumulate(len(source.training) for source in self.sources)]
         self.mixture = Mixture.of(settings.mixture or [(0, 1)], self.data.index.length - 1)
+        self.mixture_of: Callable[[int], Mixture] = lambda _: self.mixture  # by edition; only the run knows others
+        self._stream = functools.lru_cache(2)(lambda gaps: self.mixture.after(gaps, settings.rows, self.mixture_of))
         # Those that are predicted, which a sample's first is not.
         self.step_tokens = settings.microbatches * settings.rows * (self.data.index.length - 1)
         self.settings = settings = settings.in_steps(self.step_tokens)
@@ -207,11 +210,11 @@ class Job:
                 taken.append(torch.from_numpy(tokens))
         return torch.cat(taken)
 
-    def microbatch(self, number: int, gaps: Sequence[tuple[int, int]] = ()) -> torch.Tensor:
+    def microbatch(self, number: int, gaps: Sequence[Gap] = ()) -> torch.Tensor:
         """The tokens of a pipeline's microbatch, counted from the run's first, with the gaps of its step's `Place`."""
         rows = self.settings.rows
-        mixture = self.mixture.delayed(gaps, rows)
-        return self.samples(self._sample_at(*mixture.at(place)) for place in range(number * rows, (number + 1) * rows))
+        stream = self._stream(tuple(map(Gap._make, gaps)))
+        return self.samples(self._sample_at(*stream.at(place)) for place in range(number * rows, (number + 1) * rows))
 
     def _sample_at(self, source: int, own: int) -> int:
         size = len(self.sources[source].training)

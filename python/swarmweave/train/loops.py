@@ -11,7 +11,7 @@ from concurrent.futures import Future
 import torch
 
 from ..errors import Error, Stale, WrongRecipe
-from ..messages import Place, Receipt
+from ..messages import Gap, Place, Receipt
 from ..peer import Peer, in_background
 from ..torch import Optimizer, Part, Sampler, Stage, export_with
 from ..torch.examination import Examination
@@ -128,7 +128,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
     settings, place = job.settings, Place(0)  # that of the latest task
 
     @functools.lru_cache(KEPT_MICROBATCHES)
-    def fetch(number: int, gaps: tuple[tuple[int, int], ...]) -> Future[torch.Tensor]:
+    def fetch(number: int, gaps: tuple[Gap, ...]) -> Future[torch.Tensor]:
         return in_background(lambda: job.microbatch(number, gaps))
 
     def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
@@ -158,7 +158,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         repeatable=True,  # it runs only transformers' own language models, none of which has a generator
     )
     (past := Past(job, peer, stage.part, built[-1])).check_step_size()
-    job.reshuffles = not past.has_later_data()
+    job.reshuffles, job.mixture_of = not past.has_later_data(), past.mixture_of
     # The edition of the last update, if ours is to take over from it. Only a step's tasks tell the place in the data.
     unchecked = past.forerunners(stage.part.edition) if stage.steps and stage.part.edition != peer.edition else []
     planned = {settings.microbatches, *(count for _, count in settings.phases)}

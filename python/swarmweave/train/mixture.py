@@ -1,11 +1,14 @@
 """Several sources as one stream, in which each is read in its own order: journal/613-a-mixture-of-sources.md."""
 
 import bisect
+import itertools
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 from typing import Self
+
+from ..messages import Gap
 
 
 @dataclass(frozen=True)
@@ -26,11 +29,19 @@ class Mixture:
     def encode(self) -> str:
         return json.dumps(self.rows)
 
-    def delayed(self, gaps: Sequence[tuple[int, int]], rows: int) -> Self:
-        """Rows go by what has been trained on, so each begins later by what was skipped before it."""
-        first, *later = self.rows
-        moved = [[at + rows * sum(size for since, size in gaps if since * rows <= at), *rest] for at, *rest in later]
-        return type(self)([first, *moved])
+    def after(self, gaps: Sequence[Gap], rows: int, mixture_of: Callable[[int], "Mixture"]) -> "Stream":
+        """Each source goes on from where the gaps' editions have left it: journal/1170-each-source-skips-its-own.md."""
+        given: list[int] = []
+        start = skipped = 0
+        for since, size, edition, repeats in gaps:
+            then, reached = mixture_of(edition), (since + size) * rows
+            given = _plus(given, then.between(start, reached))
+            start, skipped = since * rows, skipped + size * (1 + repeats) * rows
+            given = _plus(given, then.between(start, reached), repeats)
+        return Stream(self, skipped, _plus(given, self.counts(start), -1))
+
+    def between(self, start: int, end: int) -> list[int]:
+        return _plus(self.counts(end), self.counts(start), -1)
 
     def weights_at(self, place: int) -> Sequence[float]:
         return self.rows[bisect.bisect_right([row[0] for row in self.rows], place) - 1][1:]
@@ -48,6 +59,27 @@ class Mixture:
         counts = zip(self.counts(place), self.counts(place + 1), strict=True)
         [found] = [(source, before) for source, (before, after) in enumerate(counts) if after > before]
         return found
+
+
+@dataclass(frozen=True)
+class Stream:
+    """A mixture whose rows go by what has been trained on, after some samples were skipped."""
+
+    mixture: Mixture
+    skipped: int
+    leads: Sequence[int]  # how far each source is ahead of the rows
+
+    def counts(self, place: int) -> list[int]:
+        return _plus(self.mixture.counts(place - self.skipped), self.leads)
+
+    def at(self, place: int) -> tuple[int, int]:
+        source, before = self.mixture.at(place - self.skipped)
+        return source, before + self.leads[source]
+
+
+def _plus(counts: Sequence[int], more: Sequence[int], times: int = 1) -> list[int]:
+    """An edition may have more sources than another."""
+    return [one + times * other for one, other in itertools.zip_longest(counts, more, fillvalue=0)]
 
 
 def _split(samples: int, weights: Sequence[float]) -> list[int]:

@@ -24,11 +24,17 @@ class Past:
         # An upgraded run's first steps are in no intake.
         then = self._differing_in(self._run.trained.edition_before) if self._run.trained else {}
         self._size_before = float(then.get("global_batch") or job.step_tokens) / job.step_tokens
+        trained = self._run.trained or Trained(0, 0)
+        for edition in {*trained.editions, *trained.gap_editions, self._edition} if self._run.by_place else ():
+            self._since(edition)  # a gap may name any of these, and the peer must not be asked amid a step
 
     def _differing_in(self, edition: int) -> dict[str, str]:
         """Gives the settings in which an edition's recipe differs from ours, with its values. One it lacks is empty."""
         run = self._since(edition)
         return dict(zip(run.changed, run.earlier, strict=True))
+
+    def mixture_of(self, edition: int) -> Mixture:
+        return Mixture.decode(self._mixture_in(self._differing_in(edition)))
 
     def _earlier_editions(self) -> list[int]:
         editions = self._run.trained.editions if self._run.trained else range(self._edition)
@@ -66,7 +72,7 @@ class Past:
         """Refuses an edition in which a source of a mixture would not go on from the sample that it has come to."""
         if any(self._goes_on(earlier, place) for earlier in forerunners):
             return
-        due = max([place.first - sum(size for _, size in place.gaps), *(since for since, _ in place.gaps)])
+        due = place.first - sum(gap.microbatches * (1 + gap.repeats) for gap in place.gaps)
         raise Error(
             "these settings would repeat or skip samples: keep the seed, the sources and the mixture's rows, add any "
             f"source at the end, and add a row for {due * self._job.step_tokens // self._job.settings.microbatches} "
@@ -77,13 +83,13 @@ class Past:
         job, rows = self._job, self._job.settings.rows
         if not (described := self._mixture_in(earlier)) and len(job.sources) == 1:
             return True
-        both = Mixture.decode(described), job.mixture
-        counts = itertools.zip_longest(
-            *(m.delayed(place.gaps, rows).counts(place.first * rows) for m in both), fillvalue=0
-        )
-        return all(
-            given == ours and not (given and earlier.keys() & {"seed", f"data.{index}" if index else "data"})
-            for index, (given, ours) in enumerate(counts)
+        theirs, own = (m.after(place.gaps, rows, self.mixture_of) for m in (Mixture.decode(described), job.mixture))
+        first = place.first * rows
+        counts = itertools.zip_longest(theirs.counts(first), own.counts(first), fillvalue=0)
+        in_model = theirs.mixture.counts(first - theirs.skipped)  # a source that was given up whole may be replaced
+        return all(given == ours for given, ours in counts) and not any(
+            had and earlier.keys() & {"seed", f"data.{index}" if index else "data"}
+            for index, had in enumerate(in_model)
         )
 
     def has_later_data(self) -> bool:
