@@ -11,8 +11,6 @@ import (
 
 const (
 	witnessPatience = 20 * time.Second
-	// A peer that has been asked for so long and has not called is frozen or cut off, though its line may look open.
-	longestSilence = 8 * time.Second
 	// So many peers are asked at a time, and others after so long.
 	mostAsked, askAgainAfter = 8, 500 * time.Millisecond
 )
@@ -20,22 +18,24 @@ const (
 var errUnwitnessed = errors.New("the change is stored, but none of the peers that are connected has copied it, so it would be lost with " +
 	"the coordinators' disks. See `swarmweave peers` for whether they run, and have room. They copy it once they can")
 
-// awaitWitness returns once a peer has stored all that this coordinator's ledger has now, or if none is connected.
+// awaitWitness succeeds once a peer has stored all that this coordinator's ledger has now, or if none is connected.
 func (c *Coordinator) awaitWitness(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
 	defer cancel()
 	if _, err := c.ledger.Stamp(ctx); err != nil { // so that this coordinator's copy has the change
 		return err
 	}
+	return c.awaitCopy(ctx)
+}
+
+// awaitCopy takes a peer for connected until its line closes. One that is silent may only be frozen.
+func (c *Coordinator) awaitCopy(ctx context.Context) error {
 	for began, askedAt := time.Now(), (time.Time{}); !c.inventory.isWitnessedSince(began); time.Sleep(surveyEvery / 10) {
 		if ctx.Err() != nil {
 			return errUnwitnessed
 		}
 		if why := c.outOfDate(); why != "" {
 			return errors.New("the change may not last. " + why)
-		}
-		if time.Since(began) > longestSilence && !c.inventory.isCalledSince(began) {
-			break
 		}
 		if time.Since(askedAt) > askAgainAfter {
 			if askedAt = time.Now(); !c.askForCopies() {

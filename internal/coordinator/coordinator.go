@@ -48,6 +48,7 @@ type Coordinator struct {
 	memo        memo
 	inventory   inventory
 	returns     returns
+	holes       knownHoles
 	probes      probes
 	rollCall    rollCall
 	watchdog    watchdog.Watchdog
@@ -111,8 +112,19 @@ func serveEachEra(ctx context.Context, l *ledger.Ledger, config ledger.Config, c
 			return err
 		}
 		config.Log.Info("calling the roll", "why", ledger.ErrEraOver)
-		config = config.WithoutWord()
+		if !errors.Is(err, errWordUnused) {
+			config = config.WithoutWord()
+		}
 	}
+}
+
+func (c *Coordinator) listenForPeers() (net.Listener, error) {
+	_, port, _ := net.SplitHostPort(c.ledger.Address())
+	listener, err := net.Listen("tcp", ":"+port)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on port %s, which peers know this coordinator by (stop what uses it): %w", port, err)
+	}
+	return listener, nil
 }
 
 // serve answers peers and the organiser until ctx ends or the ledger stops.
@@ -121,12 +133,6 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	if err != nil {
 		return err
 	}
-	_, port, _ := net.SplitHostPort(l.Address())
-	listener, err := net.Listen("tcp", ":"+port)
-	if err != nil {
-		return fmt.Errorf("cannot listen on port %s, which peers know this coordinator by (stop what uses it): %w", port, err)
-	}
-	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
 	c.unpacking, c.scribe.Authority = make(chan struct{}, 1), c.authority
@@ -141,6 +147,14 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
+	if config, err = c.withoutOutdatedForce(ctx, config); err != nil {
+		return err
+	}
+	listener, err := c.listenForPeers()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	if err := c.useWord(ctx, config); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -27,25 +26,27 @@ type inventory struct {
 	sealed *pb.SealedInventory
 	// witnessedAt is the readAt of the last that a witness is known to have stored.
 	witnessedAt time.Time
-	calledAt    atomic.Pointer[time.Time] // by any witness
 }
 
 // Copy gives a witness the newest inventory, and the pieces that it lacks.
 func (c *Coordinator) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyReply, error) {
-	if _, err := c.caller(ctx, identity.Peer); err == nil {
-		c.inventory.calledAt.Store(new(time.Now()))
-	}
 	if _, err := c.client(ctx, identity.Peer); err != nil {
 		return nil, err
 	}
 	if err := c.answerTo(ctx, c.believe(request.Testimonies)); err != nil {
 		return nil, errOldLedger
 	}
+	if err := c.fillHoles(ctx, request.Receipts); err != nil {
+		return nil, err
+	}
+	reply := &pb.CopyReply{}
 	copied, sealed, err := c.takeInventory(ctx)
+	if err == nil {
+		reply.Holes, err = c.holesIn(ctx, copied.Inventory.Stamp.Lineage)
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	reply := &pb.CopyReply{}
 	if !bytes.Equal(request.Seal, sealed.Seal) {
 		reply.Inventory = sealed
 	} else if len(request.Wanted) == 0 {
@@ -68,11 +69,6 @@ func (v *inventory) noteWitnessed(sealed *pb.SealedInventory) {
 	if bytes.Equal(v.sealed.Seal, sealed.Seal) {
 		v.witnessedAt = v.readAt
 	}
-}
-
-func (v *inventory) isCalledSince(then time.Time) bool {
-	at := v.calledAt.Load()
-	return at != nil && at.After(then)
 }
 
 func (v *inventory) isWitnessedSince(then time.Time) bool {

@@ -136,6 +136,9 @@ func (c *Coordinator) sumUp(ctx context.Context, request RecoverRequest, recover
 	}
 	const cure = "Start them, and repeat this. If they are gone for good, add --without-absent."
 	switch {
+	case recovery.IsUnsure:
+		into.Unfinished = fmt.Sprintf("The witnesses have the steps up to %s, but release 0.3.0 did not note whether its --force or restore gave "+
+			"those up. Restore a backup from after that, if there is one. Otherwise start the coordinator once with --force, which gives them up.", describe(recovery.Lacking))
 	case recovery.Lacking != nil:
 		into.Unfinished = fmt.Sprintf("No witness has given back %s. Start more peers or archives, and repeat this. "+
 			"If none has it, start the coordinator once with --force, which now gives up only that.", describe(recovery.Lacking))
@@ -162,6 +165,7 @@ func (c *Coordinator) rollAfter(ctx context.Context, last []*pb.Receipt, heard [
 		return roll{}, err
 	}
 	r, err := c.rollOf(ctx, plan, last)
+	r.absentArchives = slices.Clone(c.credence.record.Load().GetArchives()) // in a trial too: one may be all that has seen a rewind
 	for _, id := range slices.Concat(heard, revoked) {
 		r.hear(id)
 	}

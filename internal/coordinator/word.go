@@ -1,12 +1,32 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
+
+// errWordUnused lets the word hold in the next era, which another forced coordinator may begin while this one listens.
+var errWordUnused = errors.New(ledger.ForceWord + " has not acted")
+
+// withoutOutdatedForce takes the word back if the witnesses know of a pardon that this ledger lacks.
+func (c *Coordinator) withoutOutdatedForce(ctx context.Context, config ledger.Config) (ledger.Config, error) {
+	if !config.Force {
+		return config, nil
+	}
+	pardon, err := c.hearOfPardons(ctx, config.MemoryDir)
+	record, unread := c.ledger.CredenceAtHand(ctx)
+	if err = cmp.Or(err, unread); err != nil {
+		return config, fmt.Errorf("%w: %w", errWordUnused, err)
+	} else if pardon <= record.GetPardonedBelow() {
+		return config, nil
+	}
+	return config.WithoutWordUsedIn(pardon)
+}
 
 // useWord comes before the word has any effect on the records.
 func (c *Coordinator) useWord(ctx context.Context, config ledger.Config) error {

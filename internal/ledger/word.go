@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -14,6 +15,8 @@ import (
 // whether it has been, and so begins with that file.
 const (
 	usedWordFile = "used-word"
+	// This one names a later pardon than the folder's, of which the organiser has been told.
+	toldPardonFile = "told-pardon"
 	// ForceWord is the only one that gives anything up.
 	ForceWord = "--force"
 )
@@ -52,6 +55,23 @@ func (c Config) WithoutUsedWord() (Config, error) {
 		c = c.WithoutWord()
 	}
 	return c, nil
+}
+
+// WithoutWordUsedIn is for a folder from before a pardon, whose word may still be in the variables. It ignores the word once.
+func (c Config) WithoutWordUsedIn(pardon uint64) (Config, error) {
+	path, named := filepath.Join(c.Dir, toldPardonFile), strconv.FormatUint(pardon, 10)
+	if told, _ := os.ReadFile(path); string(told) == named {
+		return c, nil
+	}
+	c.Log.Error(c.Word()+" is ignored, as the run has been forced or restored since this folder was in use, so it may be left from then: "+
+		"take it out of the command or its variables. If you mean it anew, delete this file, and start again", "file", filepath.Join(c.Dir, usedWordFile))
+	if err := SpendWord(c.Dir, c.Word()); err != nil {
+		return c, err
+	}
+	if err := atomicfile.Write(path, strings.NewReader(named)); err != nil {
+		return c, cannotWrite(err)
+	}
+	return c.WithoutWord(), nil
 }
 
 // SpendWord notes that a word has been used in a folder, which it makes if need be.

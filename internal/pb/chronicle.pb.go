@@ -161,7 +161,9 @@ type Chronicle struct {
 	// As in the last committed step's Course.
 	WeightLeft *float64 `protobuf:"fixed64,6,opt,name=weight_left,json=weightLeft,proto3,oneof" json:"weight_left,omitempty"`
 	// As in Figures, up to last_step.
-	PassedOver    uint64 `protobuf:"varint,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver uint64 `protobuf:"varint,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// Only the mark of how far the pages go has them.
+	Holes         []*Hole `protobuf:"bytes,1170,rep,name=holes,proto3" json:"holes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,11 +247,18 @@ func (x *Chronicle) GetPassedOver() uint64 {
 	return 0
 }
 
+func (x *Chronicle) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
 var File_swarmweave_v1_chronicle_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_chronicle_proto_rawDesc = "" +
 	"\n" +
-	"\x1dswarmweave/v1/chronicle.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/state.proto\"\xaf\x02\n" +
+	"\x1dswarmweave/v1/chronicle.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/holes.proto\x1a\x19swarmweave/v1/state.proto\"\xaf\x02\n" +
 	"\aFigures\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x17\n" +
@@ -264,7 +273,7 @@ const file_swarmweave_v1_chronicle_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"passedOverB\a\n" +
 	"\x05_lossB\x10\n" +
-	"\x0e_learning_rate\"\xc1\x02\n" +
+	"\x0e_learning_rate\"\xed\x02\n" +
 	"\tChronicle\x12,\n" +
 	"\x05steps\x18\x01 \x03(\v2\x16.swarmweave.v1.FiguresR\x05steps\x126\n" +
 	"\bheld_out\x18\x02 \x03(\v2\x1b.swarmweave.v1.Exports.LossR\aheldOut\x12\x1b\n" +
@@ -274,7 +283,8 @@ const file_swarmweave_v1_chronicle_proto_rawDesc = "" +
 	"\vweight_left\x18\x06 \x01(\x01H\x00R\n" +
 	"weightLeft\x88\x01\x01\x12\x1f\n" +
 	"\vpassed_over\x18\a \x01(\x04R\n" +
-	"passedOverB\x0e\n" +
+	"passedOver\x12*\n" +
+	"\x05holes\x18\x92\t \x03(\v2\x13.swarmweave.v1.HoleR\x05holesB\x0e\n" +
 	"\f_weight_leftB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
@@ -295,16 +305,18 @@ var file_swarmweave_v1_chronicle_proto_goTypes = []any{
 	(*Chronicle)(nil),    // 1: swarmweave.v1.Chronicle
 	(*Exports_Loss)(nil), // 2: swarmweave.v1.Exports.Loss
 	(*Rollback)(nil),     // 3: swarmweave.v1.Rollback
+	(*Hole)(nil),         // 4: swarmweave.v1.Hole
 }
 var file_swarmweave_v1_chronicle_proto_depIdxs = []int32{
 	0, // 0: swarmweave.v1.Chronicle.steps:type_name -> swarmweave.v1.Figures
 	2, // 1: swarmweave.v1.Chronicle.held_out:type_name -> swarmweave.v1.Exports.Loss
 	3, // 2: swarmweave.v1.Chronicle.rollbacks:type_name -> swarmweave.v1.Rollback
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: swarmweave.v1.Chronicle.holes:type_name -> swarmweave.v1.Hole
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_chronicle_proto_init() }
@@ -313,6 +325,7 @@ func file_swarmweave_v1_chronicle_proto_init() {
 		return
 	}
 	file_swarmweave_v1_archive_proto_init()
+	file_swarmweave_v1_holes_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_chronicle_proto_msgTypes[0].OneofWrappers = []any{}
 	file_swarmweave_v1_chronicle_proto_msgTypes[1].OneofWrappers = []any{}

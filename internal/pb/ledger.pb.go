@@ -2072,6 +2072,7 @@ type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastStep      uint64                 `protobuf:"varint,1,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	Lines         []*Account_Line        `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	Holes         []*Hole                `protobuf:"bytes,1170,rep,name=holes,proto3" json:"holes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2116,6 +2117,13 @@ func (x *Account) GetLastStep() uint64 {
 func (x *Account) GetLines() []*Account_Line {
 	if x != nil {
 		return x.Lines
+	}
+	return nil
+}
+
+func (x *Account) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
 	}
 	return nil
 }
@@ -2876,7 +2884,9 @@ type Doubt struct {
 	// The furthest that any witness has testified to.
 	Heard []*Testimony `protobuf:"bytes,4,rep,name=heard,proto3" json:"heard,omitempty"`
 	// The keys of checkpoints that a newer copy no longer has.
-	Displaced     []string `protobuf:"bytes,5,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced []string `protobuf:"bytes,5,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	// With the stamp: as in an Inventory.
+	Reached       uint64 `protobuf:"varint,1170,opt,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2944,6 +2954,13 @@ func (x *Doubt) GetDisplaced() []string {
 		return x.Displaced
 	}
 	return nil
+}
+
+func (x *Doubt) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
 }
 
 // A Pardon says how far the ledger went when the organiser gave the rest up.
@@ -3616,7 +3633,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1aswarmweave/v1/intake.proto\"\xa3\x04\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x19swarmweave/v1/holes.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\x1a\x18swarmweave/v1/step.proto\x1a\x1aswarmweave/v1/intake.proto\"\xa3\x04\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -3861,10 +3878,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
 	"\bsentence\x18\x03 \x01(\rR\bsentence\x12\x1b\n" +
-	"\tsound_for\x18\x04 \x01(\rR\bsoundFor\"\x9a\x02\n" +
+	"\tsound_for\x18\x04 \x01(\rR\bsoundFor\"\xc6\x02\n" +
 	"\aAccount\x12\x1b\n" +
 	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x121\n" +
-	"\x05lines\x18\x02 \x03(\v2\x1b.swarmweave.v1.Account.LineR\x05lines\x1a\xbe\x01\n" +
+	"\x05lines\x18\x02 \x03(\v2\x1b.swarmweave.v1.Account.LineR\x05lines\x12*\n" +
+	"\x05holes\x18\x92\t \x03(\v2\x13.swarmweave.v1.HoleR\x05holes\x1a\xbe\x01\n" +
 	"\x04Line\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3938,14 +3956,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0frecovering_from\x18\xb3\x05 \x01(\v2\x14.swarmweave.v1.StampR\x0erecoveringFrom\x12+\n" +
 	"\x05doubt\x18\xe8\a \x01(\v2\x14.swarmweave.v1.DoubtR\x05doubt\x120\n" +
 	"\apardons\x18\xe9\a \x03(\v2\x15.swarmweave.v1.PardonR\apardons\x12/\n" +
-	"\x05taken\x18\xea\a \x03(\v2\x18.swarmweave.v1.TestimonyR\x05taken\"\xa8\x02\n" +
+	"\x05taken\x18\xea\a \x03(\v2\x18.swarmweave.v1.TestimonyR\x05taken\"\xc3\x02\n" +
 	"\x05Doubt\x12\x1f\n" +
 	"\vis_restored\x18\x01 \x01(\bR\n" +
 	"isRestored\x12*\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.swarmweave.v1.Doubt.StartR\x05start\x12.\n" +
 	"\x05heard\x18\x04 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05heard\x12\x1c\n" +
-	"\tdisplaced\x18\x05 \x03(\tR\tdisplaced\x1aR\n" +
+	"\tdisplaced\x18\x05 \x03(\tR\tdisplaced\x12\x19\n" +
+	"\areached\x18\x92\t \x01(\x04R\areached\x1aR\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
 	"last_steps\x18\x01 \x03(\x04R\tlastSteps\x12*\n" +
@@ -4030,8 +4049,9 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Rollback)(nil),       // 49: swarmweave.v1.Rollback
 	(*Sketch)(nil),         // 50: swarmweave.v1.Sketch
 	(*Guard)(nil),          // 51: swarmweave.v1.Guard
-	(*Mark)(nil),           // 52: swarmweave.v1.Mark
-	(*Contribution)(nil),   // 53: swarmweave.v1.Contribution
+	(*Hole)(nil),           // 52: swarmweave.v1.Hole
+	(*Mark)(nil),           // 53: swarmweave.v1.Mark
+	(*Contribution)(nil),   // 54: swarmweave.v1.Contribution
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	38, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -4078,39 +4098,40 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	15, // 41: swarmweave.v1.Receipt.course:type_name -> swarmweave.v1.Course
 	17, // 42: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
 	35, // 43: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	22, // 44: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	20, // 45: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	22, // 46: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	20, // 47: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	52, // 48: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	26, // 49: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
-	10, // 50: swarmweave.v1.Testimony.dates:type_name -> swarmweave.v1.Date
-	22, // 51: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	22, // 52: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	22, // 53: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	22, // 54: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	36, // 55: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
-	22, // 56: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
-	16, // 57: swarmweave.v1.Dossier.last_steps:type_name -> swarmweave.v1.Receipt
-	21, // 58: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
-	22, // 59: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	26, // 60: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
-	28, // 61: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
-	29, // 62: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
-	22, // 63: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
-	26, // 64: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
-	37, // 65: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
-	22, // 66: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
-	22, // 67: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
-	30, // 68: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 69: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	53, // 70: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
-	21, // 71: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	52, // 44: swarmweave.v1.Account.holes:type_name -> swarmweave.v1.Hole
+	22, // 45: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	20, // 46: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	22, // 47: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	20, // 48: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	53, // 49: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	26, // 50: swarmweave.v1.Testimony.stamp:type_name -> swarmweave.v1.Stamp
+	10, // 51: swarmweave.v1.Testimony.dates:type_name -> swarmweave.v1.Date
+	22, // 52: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	22, // 53: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	22, // 54: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	22, // 55: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	36, // 56: swarmweave.v1.Dossier.named:type_name -> swarmweave.v1.Dossier.Input
+	22, // 57: swarmweave.v1.Dossier.stamp:type_name -> swarmweave.v1.Testimony
+	16, // 58: swarmweave.v1.Dossier.last_steps:type_name -> swarmweave.v1.Receipt
+	21, // 59: swarmweave.v1.Proof.dealt:type_name -> swarmweave.v1.Dealt
+	22, // 60: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	26, // 61: swarmweave.v1.Credence.recovering_from:type_name -> swarmweave.v1.Stamp
+	28, // 62: swarmweave.v1.Credence.doubt:type_name -> swarmweave.v1.Doubt
+	29, // 63: swarmweave.v1.Credence.pardons:type_name -> swarmweave.v1.Pardon
+	22, // 64: swarmweave.v1.Credence.taken:type_name -> swarmweave.v1.Testimony
+	26, // 65: swarmweave.v1.Doubt.stamp:type_name -> swarmweave.v1.Stamp
+	37, // 66: swarmweave.v1.Doubt.start:type_name -> swarmweave.v1.Doubt.Start
+	22, // 67: swarmweave.v1.Doubt.heard:type_name -> swarmweave.v1.Testimony
+	22, // 68: swarmweave.v1.Pardon.last_steps:type_name -> swarmweave.v1.Testimony
+	30, // 69: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 70: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	54, // 71: swarmweave.v1.Receipt.Member.contributions:type_name -> swarmweave.v1.Contribution
+	21, // 72: swarmweave.v1.Doubt.Start.dealt:type_name -> swarmweave.v1.Dealt
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -4119,6 +4140,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 		return
 	}
 	file_swarmweave_v1_guard_proto_init()
+	file_swarmweave_v1_holes_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()

@@ -29,7 +29,9 @@ type Inventory struct {
 	Stamp   *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Bunches []*Inventory_Bunch     `protobuf:"bytes,2,rep,name=bunches,proto3" json:"bunches,omitempty"`
 	// Only what it says of archives, pardons and recoveries.
-	Credence      *Credence `protobuf:"bytes,3,opt,name=credence,proto3" json:"credence,omitempty"`
+	Credence *Credence `protobuf:"bytes,3,opt,name=credence,proto3" json:"credence,omitempty"`
+	// The sum of the stages' next steps, at some time when the ledger had this stamp. Earlier releases gave none.
+	Reached       uint64 `protobuf:"varint,1170,opt,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *Inventory) GetCredence() *Credence {
 		return x.Credence
 	}
 	return nil
+}
+
+func (x *Inventory) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
 }
 
 type Records struct {
@@ -197,7 +206,9 @@ type CopyRequest struct {
 	// The digests of pieces that it lacks.
 	Wanted [][]byte `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// Those that a conductor may not have seen yet.
-	Testimonies   []*Testimony `protobuf:"bytes,3,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
+	Testimonies []*Testimony `protobuf:"bytes,3,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
+	// Encoded, each with its proof: some that it has of the holes in an earlier reply.
+	Receipts      [][]byte `protobuf:"bytes,1170,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,12 +264,20 @@ func (x *CopyRequest) GetTestimonies() []*Testimony {
 	return nil
 }
 
+func (x *CopyRequest) GetReceipts() [][]byte {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type CopyReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if it is the caller's.
 	Inventory *SealedInventory `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// The first few that were wanted, of those that the ledger still has.
 	Pieces        [][]byte `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Holes         []*Hole  `protobuf:"bytes,1170,rep,name=holes,proto3" json:"holes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +322,13 @@ func (x *CopyReply) GetInventory() *SealedInventory {
 func (x *CopyReply) GetPieces() [][]byte {
 	if x != nil {
 		return x.Pieces
+	}
+	return nil
+}
+
+func (x *CopyReply) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
 	}
 	return nil
 }
@@ -568,11 +594,12 @@ var File_swarmweave_v1_witness_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/witness.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xe2\x01\n" +
+	"\x1bswarmweave/v1/witness.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/holes.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xfd\x01\n" +
 	"\tInventory\x12*\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x14.swarmweave.v1.StampR\x05stamp\x128\n" +
 	"\abunches\x18\x02 \x03(\v2\x1e.swarmweave.v1.Inventory.BunchR\abunches\x123\n" +
-	"\bcredence\x18\x03 \x01(\v2\x17.swarmweave.v1.CredenceR\bcredence\x1a:\n" +
+	"\bcredence\x18\x03 \x01(\v2\x17.swarmweave.v1.CredenceR\bcredence\x12\x19\n" +
+	"\areached\x18\x92\t \x01(\x04R\areached\x1a:\n" +
 	"\x05Bunch\x12\x16\n" +
 	"\x06pieces\x18\x01 \x03(\fR\x06pieces\x12\x19\n" +
 	"\bis_bulky\x18\x02 \x01(\bR\aisBulky\"t\n" +
@@ -584,14 +611,16 @@ const file_swarmweave_v1_witness_proto_rawDesc = "" +
 	"\x0fSealedInventory\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\fR\tinventory\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x126\n" +
-	"\ttestimony\x18\x03 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\"u\n" +
+	"\ttestimony\x18\x03 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\"\x92\x01\n" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06wanted\x18\x02 \x03(\fR\x06wanted\x12:\n" +
-	"\vtestimonies\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"a\n" +
+	"\vtestimonies\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x12\x1b\n" +
+	"\breceipts\x18\x92\t \x03(\fR\breceipts\"\x8d\x01\n" +
 	"\tCopyReply\x12<\n" +
 	"\tinventory\x18\x01 \x01(\v2\x1e.swarmweave.v1.SealedInventoryR\tinventory\x12\x16\n" +
-	"\x06pieces\x18\x02 \x03(\fR\x06pieces\"\xf9\x01\n" +
+	"\x06pieces\x18\x02 \x03(\fR\x06pieces\x12*\n" +
+	"\x05holes\x18\x92\t \x03(\v2\x13.swarmweave.v1.HoleR\x05holes\"\xf9\x01\n" +
 	"\x05Offer\x12:\n" +
 	"\vtestimonies\x18\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x12<\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1e.swarmweave.v1.SealedInventoryR\tinventory\x12)\n" +
@@ -630,7 +659,8 @@ var file_swarmweave_v1_witness_proto_goTypes = []any{
 	(*Stamp)(nil),           // 9: swarmweave.v1.Stamp
 	(*Credence)(nil),        // 10: swarmweave.v1.Credence
 	(*Testimony)(nil),       // 11: swarmweave.v1.Testimony
-	(*Mark)(nil),            // 12: swarmweave.v1.Mark
+	(*Hole)(nil),            // 12: swarmweave.v1.Hole
+	(*Mark)(nil),            // 13: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_witness_proto_depIdxs = []int32{
 	9,  // 0: swarmweave.v1.Inventory.stamp:type_name -> swarmweave.v1.Stamp
@@ -640,14 +670,15 @@ var file_swarmweave_v1_witness_proto_depIdxs = []int32{
 	11, // 4: swarmweave.v1.SealedInventory.testimony:type_name -> swarmweave.v1.Testimony
 	11, // 5: swarmweave.v1.CopyRequest.testimonies:type_name -> swarmweave.v1.Testimony
 	2,  // 6: swarmweave.v1.CopyReply.inventory:type_name -> swarmweave.v1.SealedInventory
-	11, // 7: swarmweave.v1.Offer.testimonies:type_name -> swarmweave.v1.Testimony
-	2,  // 8: swarmweave.v1.Offer.inventory:type_name -> swarmweave.v1.SealedInventory
-	12, // 9: swarmweave.v1.Offer.marks:type_name -> swarmweave.v1.Mark
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 7: swarmweave.v1.CopyReply.holes:type_name -> swarmweave.v1.Hole
+	11, // 8: swarmweave.v1.Offer.testimonies:type_name -> swarmweave.v1.Testimony
+	2,  // 9: swarmweave.v1.Offer.inventory:type_name -> swarmweave.v1.SealedInventory
+	13, // 10: swarmweave.v1.Offer.marks:type_name -> swarmweave.v1.Mark
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_witness_proto_init() }
@@ -655,6 +686,7 @@ func file_swarmweave_v1_witness_proto_init() {
 	if File_swarmweave_v1_witness_proto != nil {
 		return
 	}
+	file_swarmweave_v1_holes_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	type x struct{}

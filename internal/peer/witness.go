@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/ledger/holes"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 )
@@ -84,6 +85,7 @@ func (p *Peer) recallOwed() {
 // keepCopy follows the ledger, or gives back to one that is old.
 func (p *Peer) keepCopy(ctx context.Context) {
 	var served *control.Asker
+	var open, filled []*pb.Hole // the ledger's, and the last for which it has given its receipts
 	for kept := p.dossier.store.Inventory(); ctx.Err() == nil; {
 		news, client, rest, err := p.lines.News(), p.lines.Client(), longestCopyPause, error(nil)
 		switch {
@@ -96,9 +98,14 @@ func (p *Peer) keepCopy(ctx context.Context) {
 			rest = offerAgainAfter
 		case news.CopyWanted != served:
 			served = news.CopyWanted
-			kept, err = p.copyRecords(ctx, served.Client, kept, true)
+			kept, _, err = p.copyRecords(ctx, served.Client, kept, true)
 		case client != nil && time.Since(p.lines.LastOrderAt()) < time.Second: // a conductor has then seen this peer's testimonies
-			kept, err = p.copyRecords(ctx, client, kept, false)
+			kept, open, err = p.copyRecords(ctx, client, kept, false)
+			if isSame := func(a, b *pb.Hole) bool { return proto.Equal(a, b) }; len(open) > 0 && !slices.EqualFunc(open, filled, isSame) {
+				if err = p.fillHoles(ctx, client, kept, open); err == nil {
+					filled = open
+				}
+			}
 		default:
 			rest = 0
 		}
@@ -114,9 +121,9 @@ func (p *Peer) keepCopy(ctx context.Context) {
 	}
 }
 
-// copyRecords returns the inventory that is on the disk afterwards. It replaces one only once it has all of the next.
+// copyRecords returns the inventory that is on the disk afterwards, and the ledger's holes. It replaces one only once it has all of the next.
 // If it has been asked to, it shows its testimonies, and says when it is done.
-func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kept *pb.SealedInventory, isAsked bool) (*pb.SealedInventory, error) {
+func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kept *pb.SealedInventory, isAsked bool) (*pb.SealedInventory, []*pb.Hole, error) {
 	ctx, cancel := context.WithTimeout(ctx, offerPatience)
 	defer cancel()
 	store, next := p.dossier.store, kept
@@ -133,12 +140,12 @@ func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kep
 		}
 		next = cmp.Or(reply.GetInventory(), next)
 		if err != nil || next == kept {
-			return kept, err
+			return kept, reply.GetHoles(), err
 		}
 		var old, inventory pb.Inventory
 		_ = proto.Unmarshal(kept.GetInventory(), &old) // a damaged one is replaced
 		if err := proto.Unmarshal(next.Inventory, &inventory); err != nil || inventory.Stamp.Compare(old.Stamp) < 0 {
-			return kept, cmp.Or(err, errors.New("that coordinator lags"))
+			return kept, nil, cmp.Or(err, errors.New("that coordinator lags"))
 		}
 		var pieces [][]byte
 		for _, bunch := range inventory.Bunches {
@@ -151,15 +158,31 @@ func (p *Peer) copyRecords(ctx context.Context, client pb.CoordinatorClient, kep
 			continue
 		}
 		if err := store.SetInventory(next, pieces); err != nil {
-			return kept, err
+			return kept, nil, err
 		}
 		p.mu.Lock()
 		p.dossier.stamp = next.Testimony
 		p.mu.Unlock()
 		if kept, request = next, (&pb.CopyRequest{Seal: next.Seal}); !isAsked {
-			return kept, nil
+			return kept, reply.Holes, nil
 		}
 	}
+}
+
+// fillHoles gives a ledger the whole receipts that its recovery has gone on without.
+func (p *Peer) fillHoles(ctx context.Context, client pb.CoordinatorClient, kept *pb.SealedInventory, open []*pb.Hole) error {
+	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+	defer cancel()
+	fitting := slices.DeleteFunc(p.dossier.store.Receipts(), func(encoded []byte) bool {
+		var r pb.Receipt
+		return proto.Unmarshal(encoded, &r) != nil || r.Whole != nil || !holes.Have(open, r.Stage, r.Step)
+	})
+	for _, batch := range inBatches(fitting) {
+		if _, err := client.Copy(ctx, &pb.CopyRequest{Seal: kept.GetSeal(), Receipts: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // giveBack sends a coordinator whatever it wants of what the peer has kept.

@@ -9,10 +9,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/ledger/holes"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// Extend adds the steps of the first stage's receipts that are beyond the chronicle's last. In a pipeline, the other
+// Extend adds the steps of the first stage's receipts that the chronicle has not had. In a pipeline, the other
 // stages' receipts follow in their order, and may lack some.
 func Extend(c *pb.Chronicle, first []*pb.Receipt, others ...[]*pb.Receipt) {
 	byStep := map[uint64][]*pb.Receipt{}
@@ -20,18 +21,24 @@ func Extend(c *pb.Chronicle, first []*pb.Receipt, others ...[]*pb.Receipt) {
 		byStep[receipt.Step] = append(byStep[receipt.Step], receipt)
 	}
 	for _, receipt := range first {
-		if receipt.Step <= c.LastStep {
+		rest, isNew := holes.After(c.Holes, c.LastStep, receipt)
+		if !isNew {
 			continue
 		}
-		c.PassedOver = receipt.Intake.GetSkipped() + receipt.Intake.GetLost()
-		if c.LastStep, c.Rollbacks = receipt.Step, receipt.Rollbacks; receipt.Aborted != "" {
+		isLast, passedOver := receipt.Step > c.LastStep, receipt.Intake.GetSkipped()+receipt.Intake.GetLost()
+		if c.Holes = rest; isLast {
+			c.LastStep, c.Rollbacks, c.PassedOver = receipt.Step, receipt.Rollbacks, passedOver
+		}
+		if receipt.Aborted != "" {
 			continue
 		}
 		figures, course := figuresOf(append([]*pb.Receipt{receipt}, byStep[receipt.Step]...))
 		if receipt.Intake != nil {
-			figures.Microbatches, figures.Lost, figures.PassedOver = receipt.Microbatches, receipt.LostMicrobatches, c.PassedOver
+			figures.Microbatches, figures.Lost, figures.PassedOver = receipt.Microbatches, receipt.LostMicrobatches, passedOver
 		}
-		c.Steps, c.WeightLeft = append(c.Steps, figures), course.WeightLeft
+		if c.Steps = append(c.Steps, figures); isLast {
+			c.WeightLeft = course.WeightLeft
+		}
 	}
 }
 

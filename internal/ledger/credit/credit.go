@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/ledger/holes"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -17,17 +18,18 @@ const mostLines = 20_000
 
 // Add returns a stage's account, which may be nil, after some more of its receipts. It skips those that it has had.
 func Add(account *pb.Account, receipts []*pb.Receipt) *pb.Account {
-	sums, lastStep := linesOf(account), account.GetLastStep()
+	sums, after, hasGrown := linesOf(account), &pb.Account{LastStep: account.GetLastStep(), Holes: account.GetHoles()}, false
 	for _, receipt := range receipts {
-		if receipt.Step > lastStep {
-			lastStep = receipt.Step
+		if rest, isNew := holes.After(after.Holes, after.LastStep, receipt); isNew {
+			after.LastStep, after.Holes, hasGrown = max(after.LastStep, receipt.Step), rest, true
 			sums.addReceipt(receipt)
 		}
 	}
-	if lastStep == account.GetLastStep() {
+	if !hasGrown {
 		return account
 	}
-	return &pb.Account{LastStep: lastStep, Lines: sums.sorted()[:min(len(sums), mostLines)]}
+	after.Lines = sums.sorted()[:min(len(sums), mostLines)]
+	return after
 }
 
 // Total has one line for each volunteer of some stages' accounts, those who gave most first.

@@ -15,10 +15,7 @@ import (
 func (b *Book) Contributions(ctx context.Context) ([]*pb.Account_Line, error) {
 	var accounts []*pb.Account
 	for stage := range b.Settings().Stages {
-		account, err := atHand[pb.Account](ctx, b, accountKey(stage))
-		if err == nil {
-			account, err = b.upToDate(ctx, stage, account)
-		}
+		account, err := b.accountAtHand(ctx, stage)
 		if err != nil {
 			return nil, err
 		}
@@ -33,6 +30,14 @@ func (b *Book) Contributions(ctx context.Context) ([]*pb.Account_Line, error) {
 		withdrawn = append(withdrawn, numberIn(pair.Key))
 	}
 	return credit.Without(credit.Total(accounts...), withdrawn), nil
+}
+
+func (b *Book) accountAtHand(ctx context.Context, stage uint32) (*pb.Account, error) {
+	account, err := atHand[pb.Account](ctx, b, accountKey(stage))
+	if err != nil {
+		return nil, err
+	}
+	return b.upToDate(ctx, stage, account)
 }
 
 // Strike takes the credit of some keys or persons away for good. Their receipts stay as they are.
@@ -63,7 +68,7 @@ func (b *Book) settleAccounts(ctx context.Context) error {
 // upToDate returns the account as it was if there is an error.
 func (b *Book) upToDate(ctx context.Context, stage uint32, account *pb.Account) (*pb.Account, error) {
 	later := account
-	err := b.eachPage(ctx, stage, account.GetLastStep()+1, func(page []*pb.Receipt) error {
+	err := b.eachPage(ctx, stage, account.GetHoles(), account.GetLastStep()+1, func(page []*pb.Receipt) error {
 		later = credit.Add(later, page)
 		return nil
 	})

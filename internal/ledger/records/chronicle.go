@@ -1,10 +1,12 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/ledger/chronicle"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -31,7 +33,7 @@ func (b *Book) Chronicle(ctx context.Context, after uint64) (*pb.Chronicle, erro
 	}
 	all.Steps = slices.DeleteFunc(joined(settled, all.Steps), func(f *pb.Figures) bool { return f.Step <= after || f.Step > all.LastStep })
 	heldOut, err := atHand[pb.Chronicle](ctx, b, heldOutKey)
-	all.HeldOut = heldOut.GetHeldOut()
+	all.HeldOut, all.Holes = heldOut.GetHeldOut(), nil
 	return all, err
 }
 
@@ -67,7 +69,7 @@ func (b *Book) settleChronicle(ctx context.Context) error {
 		fresh.Steps = fresh.Steps[count:]
 	}
 	_, err = update(ctx, b, chronicledKey, func(mark *pb.Chronicle) *pb.Chronicle {
-		if mark.GetLastStep() >= fresh.LastStep {
+		if mark.GetLastStep() > fresh.LastStep || proto.Equal(cmp.Or(mark, &pb.Chronicle{}), fresh) {
 			return mark
 		}
 		return fresh
@@ -82,9 +84,9 @@ func (b *Book) unsettledChronicle(ctx context.Context, after uint64) (*pb.Chroni
 		return nil, err
 	}
 	isFirst := fresh.LastStep == 0 && after == 0
-	var weights []*pb.Receipt                                       // with only their totals
-	from := max(fresh.LastStep+1, after)                            // a reader's last step again, for its rollbacks
-	err = b.eachPage(ctx, 0, from, func(page []*pb.Receipt) error { // the first stage first: a step's receipts are stored together
+	var weights []*pb.Receipt                                                    // with only their totals
+	from := max(fresh.LastStep+1, after)                                         // a reader's last step again, for its rollbacks
+	err = b.eachPage(ctx, 0, fresh.Holes, from, func(page []*pb.Receipt) error { // the first stage first: a step's receipts are stored together
 		var others [][]*pb.Receipt
 		for stage := uint32(1); stage < b.Settings().Stages && b.Settings().Pipeline.GetMicrobatches() > 0; stage++ {
 			same, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, page[0].Step), receiptKey(stage, page[len(page)-1].Step+1), clientv3.WithSerializable())
@@ -103,15 +105,17 @@ func (b *Book) unsettledChronicle(ctx context.Context, after uint64) (*pb.Chroni
 	}
 	account, err := atHand[pb.Account](ctx, b, accountKey(0))
 	fresh.WeightBefore = chronicle.WeightBefore(account, weights)
+	if fresh.WeightBefore > 0 { // that stands for the first hole
+		fresh.Holes = slices.DeleteFunc(fresh.Holes, func(h *pb.Hole) bool { return h.From == 1 })
+	}
 	return fresh, err
 }
 
-// joined adds those of some steps that are later than the first ones.
+// joined has each step of either once, in order.
 func joined(first, more []*pb.Figures) []*pb.Figures {
-	for len(first) > 0 && len(more) > 0 && more[0].Step <= first[len(first)-1].Step {
-		more = more[1:]
-	}
-	return slices.Concat(first, more)
+	all := slices.Concat(first, more)
+	slices.SortStableFunc(all, func(a, b *pb.Figures) int { return cmp.Compare(a.Step, b.Step) })
+	return slices.CompactFunc(all, func(a, b *pb.Figures) bool { return a.Step == b.Step })
 }
 
 // atHand reads a record from this coordinator's copy. One that is not there is empty.

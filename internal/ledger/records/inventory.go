@@ -148,7 +148,11 @@ func (b *Book) list(ctx context.Context) (names []bunchName, c *Copy, revision i
 		}
 	}
 	credence.Era, credence.BorneOutBy, credence.Lacks, credence.Doubt = 0, nil, nil, nil
-	return names, &Copy{Inventory: &pb.Inventory{Stamp: stamp, Credence: credence}, Testimony: testimony}, found.Header.Revision, nil
+	inventory := &pb.Inventory{Stamp: stamp, Credence: credence}
+	for _, pair := range found.pairs(first - 2) {
+		inventory.Reached += numberIn(pair.Value)
+	}
+	return names, &Copy{Inventory: inventory, Testimony: testimony}, found.Header.Revision, nil
 }
 
 func (n *bunchName) add(pair *mvccpb.KeyValue) {
@@ -160,6 +164,9 @@ func (b *Book) Copy(ctx context.Context, earlier *Copy) (*Copy, error) {
 	names, c, revision, err := b.list(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if earlier != nil && proto.Equal(earlier.Inventory.Stamp, c.Inventory.Stamp) { // or every step would have all witnesses store a new one
+		c.Inventory.Reached = earlier.Inventory.Reached
 	}
 	c.Pieces, c.bunches = map[[sha256.Size]byte][]byte{}, map[bunchName]*pb.Inventory_Bunch{}
 	for _, name := range names {
@@ -216,7 +223,7 @@ func sourcesOf(copies []*Copy) (sources []*wayback.Source, err error) {
 		if _, isNeeded := c.Lacks(); isNeeded {
 			continue
 		}
-		source := &wayback.Source{Stamp: c.Inventory.Stamp, Credence: c.Inventory.Credence, Records: map[string][]byte{}}
+		source := &wayback.Source{Stamp: c.Inventory.Stamp, Reached: c.Inventory.Reached, Credence: c.Inventory.Credence, Records: map[string][]byte{}}
 		for _, bunch := range c.Inventory.Bunches {
 			name := string(slices.Concat(bunch.Pieces...))
 			if decoded[name] == nil {

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"bytes"
+	"cmp"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -62,8 +64,7 @@ func TestStepsBeforeAnEarlierReleasesForceComeBack(t *testing.T) {
 	}
 }
 
-func TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm(t *testing.T) {
-	testkit.KnownBug(t, "steps-before-an-older-force-do-not-come-back", "has succeeded at step 1 of 3")
+func TestStepsThatAnEarlierReleasesForceMayHaveKeptAreNotLeftOutUnsaid(t *testing.T) {
 	w, backup := forcedByAnEarlierRelease()
 	w.putBack(backup)
 	if lacking, last := w.recoverWith(w.witnesses[0]), must(w.book.LastReceipt(ctx, 0)).Step; lacking == nil && last != 3 {
@@ -71,8 +72,17 @@ func TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm(t *testi
 	}
 }
 
+func TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm(t *testing.T) {
+	testkit.KnownBug(t, "steps-before-an-older-force-do-not-come-back", "ends at step 1 of 3")
+	w, backup := forcedByAnEarlierRelease()
+	w.putBack(backup)
+	w.recoverWith(w.witnesses[0])
+	if last := must(w.book.LastReceipt(ctx, 0)).Step; last != 3 {
+		t.Errorf("the ledger ends at step %d of 3", last)
+	}
+}
+
 func TestALateWitnessLeavesTheCheckpointsThatWereMadeSince(t *testing.T) {
-	testkit.KnownBug(t, "a-late-witness-displaces-newer-checkpoints", "the checkpoint of step 2 is gone")
 	w, old := begun()
 	for range 20 {
 		w.change(func(c *pb.Controls) { c.DeadlineMs++ })
@@ -89,8 +99,61 @@ func TestALateWitnessLeavesTheCheckpointsThatWereMadeSince(t *testing.T) {
 	}
 }
 
+// An old disk passes its roll call without the one witness of some commands, and trains on. It may then be lost too.
+func TestTheBranchThatHasTrainedOnIsTheNewerInAnyOrderOfWitnesses(t *testing.T) {
+	for seed := range *sequences {
+		if err := drawn(seed, (*world).partAndRecover); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func (w *world) partAndRecover() {
+	command := func() {
+		commands := []func(){w.set, w.set, w.publish, w.checkpoint, w.refute, w.chores}
+		commands[w.random.IntN(len(commands))]()
+	}
+	for range 2 * len(w.line) {
+		w.step()
+	}
+	old, late, archive := w.image(), &witness{}, &witness{isArchive: true}
+	for range w.random.IntN(40) {
+		command()
+	}
+	w.copyTo(late)
+	lost := must(w.book.ControlsAtHand(ctx))
+	w.putBack(old)
+	w.witnesses = []*witness{archive}
+	for w.claim(); w.foremost() < 2*uint64(len(w.line))+2 || !w.chance(4); w.step() {
+		command()
+	}
+	w.checkpoint()
+	w.copyTo(archive)
+	twin, own := w.image(), must(w.book.ControlsAtHand(ctx))
+	if w.chance(2) {
+		w.putBack(old)
+	}
+
+	w.doubt()
+	var recovery *Recovery
+	for _, i := range w.random.Perm(2) {
+		back := comeback{world: w, present: [][]*witness{{late}, {archive}}[i]}
+		recovery = must(w.book.Recover(ctx, back.evidence(), w.now))
+	}
+	require(recovery.Lacking == nil, "it waits for %v", recovery.Lacking)
+	check(recovery.Finish(ctx, w.now))
+	for _, prefix := range []string{"checkpoint/", "edition/"} {
+		require(isSame(w.disk.under(prefix), twin.disk.under(prefix)), "%s is not that of the branch with the steps", prefix)
+	}
+	got := must(w.book.ControlsAtHand(ctx))
+	for i, edition := range own.Editions {
+		require(len(got.Editions) > i && bytes.Equal(got.Editions[i].Code, edition.Code), "edition %d names other code", edition.Number)
+	}
+	want := cmp.Or(own.LearningRateFactor, lost.LearningRateFactor)
+	require(got.LearningRateFactor == want, "the factor is %v, and not %v", got.LearningRateFactor, want)
+}
+
 func TestReceiptsThatComeBackLateEarnCredit(t *testing.T) {
-	testkit.KnownBug(t, "late-receipts-earn-no-credit", "of 5 steps")
 	w, old := begun()
 	for range 4 {
 		w.step()

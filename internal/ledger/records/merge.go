@@ -17,7 +17,7 @@ func ownSource(s shelf, credence *pb.Credence) (*wayback.Source, error) {
 		delete(records, key)
 	}
 	controls, err := decode[pb.Controls](s[controlsKey])
-	return &wayback.Source{Stamp: credence.Doubt.Stamp, Credence: credence, Controls: controls, Records: records}, err
+	return &wayback.Source{Stamp: credence.Doubt.Stamp, Reached: credence.Doubt.Reached, Credence: credence, Controls: controls, Records: records}, err
 }
 
 // merged is the ledger's shelf with the witnessed records of all sources, by the table. It does no I/O. Checkpoints that

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -24,8 +25,8 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "that of the oracle's first sequence")
 )
 
-// play counts the ways in which the ledger went on.
-func play(seed uint64, counts map[string]int) (failure error) {
+// drawn plays something in a new world.
+func drawn(seed uint64, story func(*world)) (failure error) {
 	defer func(was uint64) { recentSteps = was }(recentSteps)
 	recentSteps = 3
 	w := newWorld(seed)
@@ -35,16 +36,44 @@ func play(seed uint64, counts map[string]int) (failure error) {
 		}
 	}()
 	w.found()
-	for range 3 {
-		for range w.random.IntN(40) {
-			w.act()
-		}
-		counts[w.goBack()]++
-	}
-	for range 2 * len(w.line) {
-		w.step()
-	}
+	story(w)
 	return nil
+}
+
+// play counts the ways in which the ledger went on.
+func play(seed uint64, counts map[string]int) error {
+	return drawn(seed, func(w *world) {
+		for range 3 {
+			for range w.random.IntN(40) {
+				w.act()
+			}
+			w.bringLateReceipts()
+			counts[w.goBack()]++
+		}
+		for range 2 * len(w.line) {
+			w.step()
+		}
+		w.bringLateReceipts()
+	})
+}
+
+// bringLateReceipts has some witnesses give all that they have ever had to a run that goes on, whose accounts may be settled.
+// It draws with dice of its own, so that the other draws of a seed stay as they are.
+func (w *world) bringLateReceipts() {
+	dice := rand.New(rand.NewPCG(uint64(w.at), 1))
+	for _, i := range dice.Perm(len(w.witnesses))[:dice.IntN(len(w.witnesses))] {
+		if dice.IntN(2) == 0 {
+			check(errors.Join(w.book.settleChronicle(ctx), w.book.settleAccounts(ctx)))
+		}
+		all := slices.Concat(w.witnesses[i].receipts, w.witnesses[i].withheld)
+		err := w.book.FillHoles(ctx, all)
+		require(err == nil || errors.Is(err, wayback.ErrForked) && slices.ContainsFunc(all, func(r *pb.Receipt) bool { return !w.has(r) }), "late receipts: %v", err)
+		for _, r := range all {
+			w.had[r] = w.had[r] || err == nil && w.has(r)
+		}
+		maps.DeleteFunc(w.had, func(_ *pb.Receipt, has bool) bool { return !has })
+	}
+	w.wantSteps()
 }
 
 func TestEveryWayBackAgreesWithTheLedgerThatWasLost(t *testing.T) {
@@ -378,6 +407,11 @@ func (c *comeback) forgetTheRest() {
 	}
 	c.images = slices.DeleteFunc(c.images, isBeyond)
 	for _, v := range c.witnesses {
+		for _, r := range v.receipts {
+			if c.has(r) && !c.had[r] {
+				v.withheld = append(v.withheld, r)
+			}
+		}
 		v.receipts = slices.DeleteFunc(slices.Clone(v.receipts), func(r *pb.Receipt) bool { return c.twin.has(r) && !c.had[r] })
 		if isBeyond(v.copied) {
 			v.copy, v.copied = nil, nil

@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"errors"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -84,18 +85,25 @@ func (b *Book) lastReceipt(ctx context.Context, stage uint32, options ...clientv
 	return decode[pb.Receipt](last.Value(0))
 }
 
-// eachPage gives a stage's receipts from a step on, from this coordinator's copy. After a recovery there may be more than memory holds.
-func (b *Book) eachPage(ctx context.Context, stage uint32, fromStep uint64, take func([]*pb.Receipt) error) error {
-	for size := max(8, 256/int(b.Settings().Stages)); ; {
-		page, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, fromStep), receiptKey(stage, never), clientv3.WithSerializable(), clientv3.WithLimit(int64(size)))
-		if err != nil || len(page) == 0 {
-			return err
+// eachPage gives a stage's receipts in some holes, and from a step on, from this coordinator's copy.
+// After a recovery there may be more than memory holds.
+func (b *Book) eachPage(ctx context.Context, stage uint32, holes []*pb.Hole, fromStep uint64, take func([]*pb.Receipt) error) error {
+	size := max(8, 256/int(b.Settings().Stages))
+	for _, span := range append(slices.Clip(holes), &pb.Hole{From: fromStep, To: never}) {
+		for from := span.From; from < span.To; {
+			page, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, from), receiptKey(stage, span.To), clientv3.WithSerializable(), clientv3.WithLimit(int64(size)))
+			if err == nil && len(page) > 0 {
+				err = take(page)
+			}
+			if err != nil {
+				return err
+			} else if len(page) < size {
+				break
+			}
+			from = page[len(page)-1].Step + 1
 		}
-		if err := take(page); err != nil || len(page) < size {
-			return err
-		}
-		fromStep = page[len(page)-1].Step + 1
 	}
+	return nil
 }
 
 // Receipts returns a stage's kept receipts from a step on, in order.

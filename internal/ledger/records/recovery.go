@@ -43,6 +43,8 @@ type Recovery struct {
 	Receipts int
 	// Lacking is something that the ledger has had, and that nobody has given back, or nil.
 	Lacking *pb.Testimony
+	// IsUnsure says that a witness has that step, but that an earlier release's pardon may have given it up.
+	IsUnsure bool
 	// Unclaimed is the same for a last step or change that no witness has been heard to have seen.
 	Unclaimed *pb.Testimony
 }
@@ -98,6 +100,9 @@ func (b *Book) Recover(ctx context.Context, evidence Evidence, now time.Time) (*
 		proved := &pb.Testimony{Epoch: learnt.PardonedBelow + 1, ControlsVersion: steps.ControlsVersion}
 		err = r.review(ctx, append(slices.Clip(evidence.Sealed), r.credence.Lacks, proved), choice.Controls)
 	}
+	if err == nil && r.Lacking == nil && steps.Unsure != nil {
+		r.Lacking, r.IsUnsure = &pb.Testimony{Mark: steps.Unsure}, true
+	}
 	return r, err
 }
 
@@ -126,14 +131,14 @@ func (r *Recovery) write(ctx context.Context, writes ...clientv3.Op) error {
 const batchBytes, mostUnderWay = 32 << 10, 32
 
 // writeAll stores what fill gives it in any order, and parts no group.
-func (r *Recovery) writeAll(ctx context.Context, fill func(add func(group ...clientv3.Op)) error) error {
+func writeAll(ctx context.Context, write func(context.Context, ...clientv3.Op) error, fill func(add func(group ...clientv3.Op)) error) error {
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(mostUnderWay)
 	var batch []clientv3.Op
 	var usedBytes int
 	flush := func() {
 		if writes := batch; len(writes) > 0 {
-			writing.Go(func() error { return r.write(ctx, writes...) })
+			writing.Go(func() error { return write(ctx, writes...) })
 		}
 		batch, usedBytes = nil, 0
 	}
@@ -166,6 +171,9 @@ func (r *Recovery) begin(ctx context.Context, evidence Evidence, now time.Time) 
 		doubt.Start = &pb.Doubt_Start{}
 		for stage := range r.book.Settings().Stages {
 			doubt.Start.LastSteps = append(doubt.Start.LastSteps, max(1, numberIn(r.shelf[earliestKey(stage)]))-1)
+			if r.credence.RecoveringFrom == nil { // or else some of those may have come back
+				doubt.Reached += numberIn(r.shelf[earliestKey(stage)])
+			}
 		}
 		if doubt.Start.Dealt, err = decode[pb.Dealt](r.shelf[dealtKey]); err != nil {
 			return err
@@ -278,7 +286,7 @@ func (r *Recovery) storeRecords(ctx context.Context, learnt *pb.Credence, ranked
 	}
 	changes := after.changesFrom(r.shelf)
 	for _, isLast := range []bool{false, true} {
-		err := r.writeAll(ctx, func(add func(...clientv3.Op)) error {
+		err := writeAll(ctx, r.write, func(add func(...clientv3.Op)) error {
 			for _, change := range changes {
 				if isLast == (change.IsDelete() || string(change.KeyBytes()) == controlsKey) {
 					add(change)
@@ -295,7 +303,7 @@ func (r *Recovery) storeRecords(ctx context.Context, learnt *pb.Credence, ranked
 	return err
 }
 
-// storeSteps first moves all stages on together, and then fills the way. A step that no witness has counts as pruned.
+// storeSteps first moves all stages on together, and then fills the way. A step that no witness has leaves a hole.
 func (r *Recovery) storeSteps(ctx context.Context, steps *wayback.Steps) error {
 	after := maps.Clone(r.shelf)
 	for _, receipt := range steps.Last {
@@ -311,21 +319,24 @@ func (r *Recovery) storeSteps(ctx context.Context, steps *wayback.Steps) error {
 	if err := r.store(ctx, after); err != nil {
 		return err
 	}
-	return r.writeAll(ctx, func(add func(...clientv3.Op)) error {
-		for _, given := range slices.Concat(steps.New...) {
-			receipt, err := given.Read()
-			if err != nil {
-				return err
-			}
-			stored, err := receiptWrites(receipt)
-			if err != nil {
-				return err
-			}
-			add(stored...)
-			r.Receipts++
+	given := slices.Concat(steps.New...)
+	r.Receipts += len(given)
+	return writeAll(ctx, r.write, func(add func(...clientv3.Op)) error { return addReceipts(add, given) })
+}
+
+func addReceipts(add func(...clientv3.Op), all []wayback.Given) error {
+	for _, given := range all {
+		receipt, err := given.Read()
+		if err != nil {
+			return err
 		}
-		return nil
-	})
+		stored, err := receiptWrites(receipt)
+		if err != nil {
+			return err
+		}
+		add(stored...)
+	}
+	return nil
 }
 
 // storeLearnt comes last, as it says that the ledger has the newest copy. It goes on after the last deal that anybody knows of.

@@ -63,6 +63,7 @@ func (s state) has(r *pb.Receipt) bool {
 type witness struct {
 	isArchive, isAway bool
 	receipts          []*pb.Receipt
+	withheld          []*pb.Receipt // a recovery has gone on without these, and past them
 	copy              *Copy
 	copied            *state
 }

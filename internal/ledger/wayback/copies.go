@@ -12,15 +12,30 @@ import (
 
 // A Source is one state of the witnessed records: the ledger's own, or a witness's copy.
 type Source struct {
-	Stamp    *pb.Stamp
+	Stamp *pb.Stamp
+	// Reached is how far the steps had gone under that stamp, or 0 if nobody knows.
+	Reached  uint64
 	Credence *pb.Credence
 	Controls *pb.Controls
 	Records  map[string][]byte
 }
 
 // Ranked has the newest first, and the ledger's own before its equals.
+//
+// An old disk that has passed its roll call counts revisions that another branch has used. On one branch, stamps and steps rise
+// together. So a source with a lower stamp and more steps has trained on after the two parted, and is the newer.
 func Ranked(own *Source, copies []*Source) []*Source {
-	return slices.SortedStableFunc(slices.Values(append([]*Source{own}, copies...)), func(a, b *Source) int { return b.Stamp.Compare(a.Stamp) })
+	ranked := slices.SortedStableFunc(slices.Values(append([]*Source{own}, copies...)), func(a, b *Source) int { return b.Stamp.Compare(a.Stamp) })
+	newest, lineage := ranked[0], ranked[0].Stamp.Lineage
+	if newest.Reached == 0 {
+		return ranked
+	}
+	alike := 0
+	for alike < len(ranked) && ranked[alike].Stamp.Lineage == lineage {
+		alike++
+	}
+	slices.SortStableFunc(ranked[:alike], func(a, b *Source) int { return cmp.Compare(b.Reached, a.Reached) })
+	return ranked
 }
 
 // Learnt is the ledger's credence with all that the sources say of archives, and the newest of pardons and recoveries.
@@ -28,10 +43,14 @@ func Learnt(own *pb.Credence, ranked []*Source) *pb.Credence {
 	c, told := proto.CloneOf(own), ranked[0].Credence
 	c.PardonedBelow, c.PardonedPlan, c.DoubtfulFrom, c.Pardons = told.PardonedBelow, told.PardonedPlan, told.DoubtfulFrom, told.Pardons
 	c.RecoveredAt, c.Taken = told.RecoveredAt, told.Taken
+	c.Doubt.Stamp, c.Doubt.Reached = ranked[0].Stamp, ranked[0].Reached
 	for _, source := range ranked {
 		c.Archives = append(c.Archives, source.Credence.Archives...)
+		if source.Stamp.Compare(c.Doubt.Stamp) > 0 { // that other branch has been had too
+			c.Doubt.Stamp = source.Stamp
+		}
 	}
-	c.Archives, c.Doubt.Stamp = slices.Compact(slices.Sorted(slices.Values(c.Archives))), ranked[0].Stamp
+	c.Archives = slices.Compact(slices.Sorted(slices.Values(c.Archives)))
 	return c
 }
 

@@ -64,6 +64,8 @@ type Steps struct {
 	// Dealt and ControlsVersion are the furthest that any proof names.
 	Dealt           *pb.Dealt
 	ControlsVersion uint64
+	// Unsure is a step beyond those, of which nothing tells whether an earlier release's pardon has kept it, or nil.
+	Unsure *pb.Mark
 }
 
 // ChooseSteps leaves out those that the organiser has given up, those of an edition that has not come back, and those
@@ -96,6 +98,13 @@ func (l Ledger) ChooseSteps(given []Given) (*Steps, error) {
 			if steps.Last[stage], err = found[0].Read(); err != nil {
 				return nil, err
 			}
+		}
+	}
+	for _, g := range given {
+		last := steps.Last[g.Stage]
+		isOpen := LacksLastSteps(l.Credence) && last.GetEpoch() < l.Credence.PardonedBelow
+		if isOpen && g.Step > max(last.GetStep(), steps.Unsure.GetStep()) && judge(pardons, g.Epoch, g.Stage, g.Step) == unmarked {
+			steps.Unsure = &pb.Mark{Stage: g.Stage, Step: g.Step, History: g.History}
 		}
 	}
 	return steps, nil
