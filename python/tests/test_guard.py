@@ -1,5 +1,7 @@
 """A volunteer that turns bad does not spoil the model. scripts/checks/bad_volunteers.py has the long forms."""
 
+import contextlib
+
 import pytest
 import safetensors.torch
 import torch
@@ -182,6 +184,25 @@ def test_a_wild_vector_is_kept_out_of_a_plain_average(swarm_of, together):
     names = [member.name for member in plain_members(swarm_of, together)]
     assert names.count("ada") == names.count("ben") == 12
     if names.count("cai") == 12:
+        raise AllCount
+
+
+@pytest.mark.xfail(strict=True, raises=AllCount, reason="journal/bugs/a-wrong-gradient-on-right-weights-counts.md")
+def test_a_wrong_gradient_of_dealt_samples_stops_counting(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai")
+
+    def train(optimizer, peer, is_faulty):
+        with contextlib.suppress(swarmweave.Suspended) if is_faulty else contextlib.nullcontext():
+            while optimizer.steps < 30:
+                (sample,) = peer.deal(1)  # so any other machine could repeat the work
+                sign = -1 if is_faulty and optimizer.next_step > 5 else 1
+                optimizer.part.module.weight.grad = sign * gradient(chr(1 + sample), optimizer.next_step)
+                optimizer.step(weight=2, loss=3)
+
+    together(train, together(wrap, peers), peers, [False, False, True])
+    counted = [member.name for receipt in swarm.receipts()[20:] for member in receipt.members if member.weight]
+    assert "ada" in counted and "ben" in counted
+    if "cai" in counted:
         raise AllCount
 
 

@@ -145,6 +145,21 @@ func TestALoneMembersWrongStateIsNeitherExportedNorGivenToANewcomer(t *testing.T
 	s.wantNewcomerTrue("dan")
 }
 
+func TestAStateThatATrialHasBelievedIsNotGivenToANewcomerInProduction(t *testing.T) {
+	testkit.KnownBug(t, "a-trials-lone-steps-stay-in-production", "ben has the weight")
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--trial", "--coordinators=1")
+	s.startArchive("0")
+	eve := s.enlist("eve", 1)
+	eve.drift = 0.5
+	s.awaitStatus("has a copy of")
+	s.train(130, eve) // a trial believes her after 112
+	s.finish(eve)
+	s.awaitStatus("export would be of step")
+	s.say("set", "--dir=run", "--production", "--coordinators=1", "--code-key=code-key")
+	killAll(eve.process)
+	s.wantNewcomerTrue("ben")
+}
+
 func TestTwoPeersOnOneComputerWaitForAnother(t *testing.T) {
 	if !isolated(t) {
 		return
