@@ -55,7 +55,6 @@ While the code was new it found six more faults: the two above, given-up deals t
 - If every disk that confirmed a step goes back and no witness returns, the step is decided again. If the new branch and the witnesses' then have no neighbouring steps, only their epochs can show the fork, and often do not.
 - An image from before a `--force` [cannot tell](bugs/a-force-variable-acts-again-on-an-earlier-image.md) that a variable which is still there has been used.
 - Without an archive, [a large pipeline's step may reach only some stages](bugs/a-pipelines-half-heard-step-needs-force.md).
-- After a recovery has gone on without a witness, its receipts of steps before the ledger's last [earn no credit](bugs/late-receipts-earn-no-credit.md).
-- If an old disk has passed its roll call and trained on, and a late witness's copy has the higher stamp, `recover` [takes that copy's checkpoints](bugs/a-late-witness-displaces-newer-checkpoints.md) in place of the newer ones.
+- A witness that comes after the run has gone on: see [entry 1171](1171-late-witnesses.md).
 - A pardon of 0.3.0 noted no steps. If none followed it, those between its last checkpoint and the pardon [may not come back](bugs/steps-before-an-older-force-do-not-come-back.md).
 - A reboot still waits for witnesses, as [541](541-the-archive-is-a-witness.md#what-is-impossible) argues it must.

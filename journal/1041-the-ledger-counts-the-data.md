@@ -16,7 +16,7 @@ A rewind needs the intake of a step whose receipt may be gone. The leader subtra
 
 ## The options
 
-Only the last of each table was built.
+Only the last of each table was built. [Entry 1170](1170-each-source-skips-its-own.md) has since replaced that of the second.
 
 | Who goes by the place | |
 | --- | --- |

@@ -1,12 +1,15 @@
-# A command succeeds though no witness has copied it
+# A command succeeded though no witness had copied it
 
-**Open.** LOSS
+**Fixed.** LOSS
 
 **Found by** a model testing `recover` from outside.
 
-**It shows** when every peer is frozen or away, `set` succeeds, and the coordinators' disks are lost before a peer is back. `recover` cannot bring the change back.
+**It showed** when every peer is frozen or away, `set` succeeds, and the coordinators' disks are lost before a peer is back. `recover` cannot bring the change back.
 
-**Cause.** [A command waits for a witness](a-confirmed-change-reaches-no-witness.md) only if one answers within 8 s. Otherwise a run without peers could not be set up.
-The command does not say which of the two happened.
+**Cause.** [A command waited for a witness](a-confirmed-change-reaches-no-witness.md) only if one answered within 8 s.
 
-**Test.** None is marked yet.
+**Fix.** A peer counts as connected until its line closes. Beside one, only a copy makes the command succeed. With none, it succeeds at once, or a run without peers could not be set up.
+
+**Test.** `TestNoTimeMakesACommandSucceedBesideASilentWitness`.
+
+**Cost.** If every connected peer is frozen or cut off, the command fails after 20 s, and says that the change is stored.

@@ -6,7 +6,7 @@
 
 **Cause.** Witnesses copied in their own time.
 
-**Fix.** The coordinator asks up to eight connected peers to copy at once, and the command succeeds when one has. After 20 s it fails, and says that the change is stored but not safe. Peers that do not even call for 8 s count as not connected, and those of 0.3.0 are not asked.
+**Fix.** The coordinator asks up to eight connected peers to copy at once, and the command succeeds when one has. After 20 s it fails, and says that the change is stored but not safe. Peers of 0.3.0 are not asked.
 
 **Test.** `TestAConfirmedChangeOutlivesTheDisk`.
 

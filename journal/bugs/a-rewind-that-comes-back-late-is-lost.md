@@ -1,13 +1,15 @@
 # A rewind that only a late witness has is lost
 
-**Open.** LOSS
+**Partly fixed.** LOSS
 
 **Found** by a model testing `recover` from outside.
 
-**It shows** if only the archive has seen a confirmed `rewind`, and `recover` succeeds before that is back. The run trains on from the steps that were given up. When the archive returns, the run stops, and `recover` says that a step has been decided twice. Only `--force` goes on, without the rewind.
+**It showed** if only the archive has seen a confirmed `rewind`, and `recover` succeeds before that is back. The run trains on from the steps that were given up. When the archive returns, the run stops, and `recover` says that a step has been decided twice. Only `--force` goes on, without the rewind.
 
-**Cause.** A rewind is a step's receipt, and no dated setting. `recover` names the absent archive, but needs no flag to go on without it.
+**Cause.** A rewind is a step's receipt, and no dated setting. `recover` named a trial's absent archive, but needed no flag to go on without it.
 
-**A fix** must wait for every archive, or give a rewind a date so that it can be done again. Neither was built.
+**Fix.** `recover` waits for every archive, unless it is given `--without-absent`. A trial whose archive is gone now needs that flag, or a `revoke`.
 
-**Test.** `TestARewindThatOnlyALateWitnessHasComesBack` is marked.
+**What stays.** The rewind is still lost if that flag was given wrongly, or if only volunteers saw it, and most of the trainers return without those. [It is not done again by its date](../1171-late-witnesses.md#a-rewind).
+
+**Tests.** `TestARecoveryWaitsForATrialsArchiveAndTakesItsReceiptsLater`. `TestARewindThatOnlyALateWitnessHasComesBack` is marked.

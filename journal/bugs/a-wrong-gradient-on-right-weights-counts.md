@@ -13,4 +13,4 @@ In a pipeline, gradients that were bent or scaled counted for 178 steps, and nob
 
 Once the run has paused, [the harmed steps do not leave it](a-model-in-doubt-is-exported.md). What was exported between the fault and the pause stays published.
 
-**Test.** None is marked yet.
+**Test.** `test_a_wrong_gradient_of_dealt_samples_stops_counting` is marked.

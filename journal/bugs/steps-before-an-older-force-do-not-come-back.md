@@ -10,6 +10,6 @@
 
 **Fix.** The first upgraded leader notes each stage's last step from before that pardon, and raises the stamp. That step's epoch then stands up to it, and earlier epochs follow by their hashes. If nobody gives it back, `recover` says so. It costs one write, and a local read at each term.
 
-**What stays.** If the disk is lost before a witness has copied the note, nothing tells the steps that were kept from those that were given up. `recover` still leaves both out, without a word.
+**What stays.** If the disk is lost before a witness has copied the note, nothing tells the steps that were kept from those that were given up. `recover` then stops, and names the last of them. A later backup brings them back, and `--force` gives them up.
 
-**Tests.** `TestStepsBeforeAnEarlierReleasesForceComeBack`. `TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm` is marked.
+**Tests.** `TestStepsBeforeAnEarlierReleasesForceComeBack`, `TestStepsThatAnEarlierReleasesForceMayHaveKeptAreNotLeftOutUnsaid`. `TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm` is marked.
