@@ -6,14 +6,11 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 ## Open
 
 - [A wrong gradient on right weights counts](a-wrong-gradient-on-right-weights-counts.md)
-- [A command succeeds though no witness has copied it](a-command-succeeds-beside-frozen-witnesses.md)
+- [A lone member's steps in a trial stay in production](a-trials-lone-steps-stay-in-production.md)
 - [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)
 - [A new leader forgets who shared a leaver's answer](a-new-leader-forgets-a-precedents-heir.md)
 - [Steps from before a force by 0.3.0 did not come back](steps-before-an-older-force-do-not-come-back.md)
 - [A variable that forces acts again on an image from before its use](a-force-variable-acts-again-on-an-earlier-image.md)
-- [A late witness displaces newer checkpoints and editions](a-late-witness-displaces-newer-checkpoints.md)
-- [Receipts that come back late earn no credit](late-receipts-earn-no-credit.md)
-- [A rewind across a mixture's row brings that row's given-up samples back](a-rewind-across-a-row-repeats-its-samples.md)
 - [A pipeline's step that only some stages had heard of could not be recovered](a-pipelines-half-heard-step-needs-force.md)
 - [Until a stored run speaks protocol 11, its extra values are still coded](extra-values-are-coded-at-level-10.md)
 - [Latecomers check a pipeline's last step only together](latecomers-check-several-stages-only-together.md)
@@ -70,6 +67,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [A command succeeded though no witness had copied it](a-command-succeeds-beside-frozen-witnesses.md)
+- [A late witness displaced newer checkpoints and editions](a-late-witness-displaces-newer-checkpoints.md)
+- [Receipts that came back late earned no credit](late-receipts-earn-no-credit.md)
 - [A late witness's command won over a later one, or lost to none](a-late-witnesss-older-command-wins.md)
 - [Containers passed for two computers](containers-pass-for-computers.md)
 - [A late witness's commands were lost, or needed `--force`](a-late-witnesss-commands-are-lost.md)
@@ -225,6 +225,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [A rewind across a mixture's row brought that row's given-up samples back](a-rewind-across-a-row-repeats-its-samples.md)
 - [A changed copy steered the next step's guess](a-changed-copy-steers-the-next-guess.md)
 - [A model in doubt was exported and published](a-model-in-doubt-is-exported.md)
 - [A probe's made-up gradient counted](a-probes-gradient-counts.md)

@@ -125,11 +125,11 @@ The proofs and later finds that are not fixed.
 
 | Journal | Marked test |
 | --- | --- |
+| [A wrong gradient on right weights counts](../bugs/a-wrong-gradient-on-right-weights-counts.md) | `test_a_wrong_gradient_of_dealt_samples_stops_counting` |
+| [A lone member's steps in a trial stay in production](../bugs/a-trials-lone-steps-stay-in-production.md) | `TestAStateThatATrialHasBelievedIsNotGivenToANewcomerInProduction` |
 | [A rewind that only a late witness has is lost](../bugs/a-rewind-that-comes-back-late-is-lost.md) | `TestARewindThatOnlyALateWitnessHasComesBack` |
 | [Steps from before a force by 0.3.0 did not come back](../bugs/steps-before-an-older-force-do-not-come-back.md) | `TestStepsBeforeAnEarlierReleasesForceComeBackWithoutAnUpgradedTerm` |
 | [A variable that forces acts again on an image from before its use](../bugs/a-force-variable-acts-again-on-an-earlier-image.md) | `TestAWordThatWasUsedDoesNotActOnAnEarlierImage` |
-| [A late witness displaces newer checkpoints and editions](../bugs/a-late-witness-displaces-newer-checkpoints.md) | `TestALateWitnessLeavesTheCheckpointsThatWereMadeSince` |
-| [Receipts that come back late earn no credit](../bugs/late-receipts-earn-no-credit.md) | `TestReceiptsThatComeBackLateEarnCredit` |
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` |
 | [First weights that rot before they are copied leave a stage on one machine's word](../bugs/rotten-first-weights-leave-one-machines-word.md) | `TestAnArchiveWhoseFirstWeightsAreLostOffersTheLastStep` |

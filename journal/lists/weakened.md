@@ -64,6 +64,5 @@ Models that read the changed tests named these as weaker than before. None is pu
 | A check of `status` in `5f005a7a`, the simulator's `trainersOf`, and the forger's `claimLastStep` | Each asks less since two computers must bear the weights out. |
 | `awaitOutcome` | It asks again without a bound of its own. |
 | A test of the probe | It sets `WAIT_S` to 0.1. |
-| The promise that a command outlives the disks | It has [an exception](../bugs/a-command-succeeds-beside-frozen-witnesses.md). |
 
 Nobody else has read the changes to the tests of the data under drawn faults.
