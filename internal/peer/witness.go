@@ -177,9 +177,11 @@ func (p *Peer) fillHoles(ctx context.Context, client pb.CoordinatorClient, kept 
 		var r pb.Receipt
 		return proto.Unmarshal(encoded, &r) != nil || r.Whole != nil || !holes.Have(open, r.Stage, r.Step)
 	})
-	for _, batch := range inBatches(fitting) {
-		if _, err := client.Copy(ctx, &pb.CopyRequest{Seal: kept.GetSeal(), Receipts: batch}); err != nil {
-			return err
+	for page := range slices.Chunk(fitting, offerMarks) {
+		for _, batch := range inBatches(page) {
+			if _, err := client.Copy(ctx, &pb.CopyRequest{Seal: kept.GetSeal(), Receipts: batch}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

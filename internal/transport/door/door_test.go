@@ -175,3 +175,13 @@ func FuzzRebuild(f *testing.F) {
 		}
 	})
 }
+
+func TestAWitnessMayBringALargeStagesReceipt(t *testing.T) {
+	receipts := [][]byte{make([]byte, 100<<10)}
+	for _, sent := range []proto.Message{&pb.Offer{Receipts: receipts}, &pb.CopyRequest{Receipts: receipts}} {
+		encoded, _ := proto.Marshal(sent)
+		if rebuilt, err := door.Rebuild(sent, encoded); err != nil || rebuilt.Excess != nil {
+			t.Errorf("a %T is refused: %v, %v", sent, err, rebuilt.Excess)
+		}
+	}
+}

@@ -73,6 +73,7 @@ var rules = map[protoreflect.FullName]rule{
 	"SealedInventory.inventory":   {longest: unbounded},
 	"Offer.pieces":                {longest: unbounded},
 	"Offer.receipts":              {most: 256, longest: unbounded},
+	"CopyRequest.receipts":        {most: 256, longest: unbounded},
 	"Filler.bytes":                {longest: unbounded},
 
 	"Tensor.shape":                     {most: 64},
