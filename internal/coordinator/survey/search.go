@@ -34,6 +34,7 @@ func (s *Survey) replan() (placement.Plan, error) {
 			last.costS = min(last.costS, costS)
 			return plan, err
 		}
+		last.gap = 0 // moves that an absence holds back now may pay once it has lasted
 	}
 	plan, err := placement.Replan(s.start, s.swarm, s.work, 1)
 	if err == nil {

@@ -25,6 +25,8 @@ func TestALargePipelineIsSearchedAgainOnlyOnceItsPlanHasBecomeWorse(t *testing.T
 		if moved := plan.Moved(s.start); err != nil || s.searched.at.Equal(s.takenAt) != c.searches || (len(moved) > 0) != c.moves {
 			t.Fatalf("after %d more have left, the last search was at %v, and %v move: %v", c.leave, s.searched.at, moved, err)
 		}
-		s.start = plan
+		if s.start = plan; s.searched.gap != routineEvery {
+			t.Errorf("after %d more have left, the next search is due in %v", c.leave, s.searched.gap)
+		}
 	}
 }
