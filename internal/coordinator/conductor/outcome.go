@@ -169,4 +169,11 @@ func (c *Conductor) judgeWorkers(ended *step.Step) {
 			v.form.Judge(ended.Key().Step, fault)
 		}
 	}
+	for _, later := range c.queue.Open() {
+		for _, seat := range later.Seats() {
+			if v := c.volunteers[seat.Peer]; v != nil && seat.Fault != 0 && worst[seat.Peer] != 0 {
+				v.form.Forgive(later.Key().Step)
+			}
+		}
+	}
 }

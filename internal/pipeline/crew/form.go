@@ -12,6 +12,8 @@ const (
 	// A repair costs a step seconds. So a peer's second fence benches it for two steps, and each further one for twice as many,
 	// up to this many strikes. It then works only if its stage has nobody else.
 	mostStrikes = 5
+	// To bench one that does so much of its stage's work costs about as much as its fault. So that takes more strikes.
+	mainShare, mainsStrikes = 0.4, 4
 	// So many steps at work take a strike off.
 	soundSteps = 4
 	// A peer is between two steps, or about to be fenced, for less than this.
@@ -27,6 +29,7 @@ type Form struct {
 
 	strikes, soundFor int
 	benchedThrough    uint64 // a step
+	forgivenThrough   uint64 // likewise
 	benchedFor        string
 
 	whyIdle string
@@ -64,6 +67,9 @@ func (f *Form) Judge(number uint64, fault step.Fault) {
 		}
 		return
 	}
+	if number <= f.forgivenThrough {
+		return
+	}
 	f.strikes, f.soundFor = min(f.strikes+1, mostStrikes), 0
 	if f.strikes > 1 {
 		f.benchedThrough = number + 1<<(f.strikes-1)
@@ -71,11 +77,12 @@ func (f *Form) Judge(number uint64, fault step.Fault) {
 	}
 }
 
-func (f *Form) whyBenched(number uint64) string {
-	if number > f.benchedThrough {
-		return ""
-	}
-	return f.benchedFor
+// Forgive is for a later step in which the peer is fenced already. One fault fences it in all that are open.
+func (f *Form) Forgive(number uint64) { f.forgivenThrough = max(f.forgivenThrough, number) }
+
+// isBenched takes the peer's share of its stage's rate.
+func (f *Form) isBenched(number uint64, share float64) bool {
+	return number <= f.benchedThrough && (share < mainShare || f.strikes >= mainsStrikes)
 }
 
 func (f *Form) noteIdle(now time.Time, why string) {

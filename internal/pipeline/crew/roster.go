@@ -116,6 +116,7 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 	}
 	isExpected, isLate := c.expect(now, line, terms)
 	candidates, leastAstray, coming := make([]step.Candidate, len(line)), math.MaxInt, 0
+	rate := leastRate
 	for i, p := range line {
 		stint := c.Stints[p.Peer]
 		candidates[i] = step.Candidate{Worker: p.Worker, IsExcused: c.isExcused(p), OnlyWaits: stint.waits, CannotRepeat: stint.cannotRepeat}
@@ -124,7 +125,7 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 		}
 		if !candidates[i].IsExcused && (stint.serves || (isExpected(p) && !isLate)) {
 			candidates[i].Rate, _ = c.capacity(p, terms, usualS)
-			leastAstray, coming = min(leastAstray, p.astray()), coming+1
+			leastAstray, coming, rate = min(leastAstray, p.astray()), coming+1, rate+candidates[i].Rate
 		}
 	}
 	slowest, hasRegular := math.Inf(1), false
@@ -132,7 +133,7 @@ func (c *Crew) muster(now time.Time, line []Peer, terms Terms, usualS float64) [
 		// One that has gone astray could spoil the step, so it works only if nobody else can.
 		candidate, stint := &candidates[i], c.Stints[p.Peer]
 		candidate.IsExcused = candidate.IsExcused || p.astray() > leastAstray
-		candidate.IsReserve = p.IsSpare || p.whyBenched(c.key.Step) != ""
+		candidate.IsReserve = p.IsSpare || p.isBenched(c.key.Step, candidate.Rate/rate)
 		stint.mayWork = !candidate.IsExcused && candidate.Rate > 0
 		if stint.mayWork {
 			slowest, hasRegular = min(slowest, candidate.Rate), hasRegular || !candidate.IsReserve
@@ -208,8 +209,10 @@ func (c *Crew) whyIdle(p Peer, candidate step.Candidate) string {
 		return "it is on probation, for wrong weights or a step that it has spoilt"
 	case candidate.Rate == 0:
 		return "its trainer does not ask for any: it may be catching up, or have frozen or ended"
+	case candidate.IsReserve && p.isBenched(c.key.Step, 0):
+		return p.benchedFor
 	}
-	return p.whyBenched(c.key.Step)
+	return ""
 }
 
 func positiveOr(figure float32, otherwise float64) float64 {

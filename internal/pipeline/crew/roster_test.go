@@ -42,6 +42,9 @@ func TestWhoWorksAndAtWhichRate(t *testing.T) {
 		"the least probation":         {func(p []crew.Peer) { p[0].Probation, p[1].Probation, p[2].IsOff = 4, 2, true }, []float64{0, 1, 0}},
 		"weights that are outvoted":   {func(p []crew.Peer) { p[0].Finding, p[1].Probation, p[2].Probation = alarm.Outvoted, 2, 2 }, []float64{0, 1, 1}},
 		"those, and nobody else":      {func(p []crew.Peer) { p[0].Finding, p[1].IsOff, p[2].IsOff = alarm.Outvoted, true, true }, []float64{1, 0, 0}},
+		"one fault in two open steps": {func(p []crew.Peer) { strike(p[0], 26); p[0].Forgive(27); strike(p[0], 27) }, []float64{1, 1, 1}},
+		"the main worker's third":     {func(p []crew.Peer) { p[0].Work.Rate = 4; strike(p[0], 25, 26, 27) }, []float64{4, 1, 1}},
+		"and its fourth":              {func(p []crew.Peer) { p[0].Work.Rate = 4; strike(p[0], 24, 25, 26, 27) }, []float64{0, 1, 1}},
 		"one fence, two, and old two": {func(p []crew.Peer) { strike(p[0], 28); strike(p[1], 26, 27); strike(p[2], 25, 26) }, []float64{1, 0, 1}},
 	} {
 		var rates []float64
