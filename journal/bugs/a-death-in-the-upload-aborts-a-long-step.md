@@ -10,6 +10,6 @@
 
 **Fix.** [The round is called off, and another begins when the repair is in](../1130-calling-a-round-off.md).
 
-**Tests.** `TestALateRepairCallsItsRoundOff`, `TestTheRoundAfterACallOffEndsByItsOwnHardEnd`, `TestAStragglerStaysOutOfTheRoundAfterACallOff`, and the simulator's `checkCalledOff`.
+**Tests.** `TestALateRepairCallsItsRoundOff`, `TestTheRoundAfterACallOffEndsByItsOwnHardEnd`, `TestAStragglerStaysOutOfTheRoundAfterACallOff`, and in the simulator `TestNoFaultInTheUploadAbortsALongStep`.
 
 **Cost.** A stage may have four rounds in one step, each with its own hard end.
