@@ -221,3 +221,12 @@ func (s *stage) mayContribute(seat *seat) bool {
 	hasRestarted := seat.isMember() && seat.hasRestarted()
 	return !isBarred && !hasRestarted
 }
+
+// uploadS is how long a further contribution of a peer would take its uplink. A fold is a whole vector, in the bits of the first.
+func (s *stage) uploadS(id uint64) float64 {
+	rate := max(1, s.estimator.Up(id).Likely)
+	if seat := s.seatOf[id]; seat != nil && len(seat.Coding()) > 0 {
+		return float64(s.layout.Chunks()) * seat.Coding().Sum(0, s.frameBytes) / rate
+	}
+	return s.leastBytes(outbound) / rate
+}

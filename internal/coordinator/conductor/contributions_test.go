@@ -272,3 +272,13 @@ func TestAReceiptSaysWhoseTrainerWithoutAStateHasNotAskedForTheStep(t *testing.T
 		}
 	}
 }
+
+func TestAFurtherContributionIsTimedAtItsMembersBitsAndNotAtTheFewest(t *testing.T) {
+	s := newNoisyScript(t, func(*Config) {})
+	s.play(time.Second, waiting)
+	bits := s.seats[1].Coding().At(0).Nominal()
+	wantS := bits * float64(s.layout.Values) / 8 / s.up(s.seats[1]).Likely
+	if gotS := s.uploadS(2); bits < 2 || gotS < wantS || gotS > 1.3*wantS {
+		t.Errorf("%v bits a value take %v s, and are thought to take %v", bits, wantS, gotS)
+	}
+}

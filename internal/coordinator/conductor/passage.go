@@ -174,10 +174,9 @@ func (c *Conductor) muster(now time.Time, p *passage) {
 		Grace: grace, LongestGrace: max(grace, deadline/2), Mixes: slices.ContainsFunc(c.stages, func(s *stage) bool { return guard.Quarrels(guard.Of(s.last)) != nil }),
 	})
 	for stage, candidates := range p.roster.Stages {
-		bytes := c.stages[stage].leastBytes(outbound)
 		for i, candidate := range candidates {
 			candidates[i].IsUnready = !p.crews[stage].Stints[candidate.Peer].IsReady()
-			candidates[i].UploadS = bytes / max(1, c.estimator.Up(candidate.Peer).Likely)
+			candidates[i].UploadS = c.stages[stage].uploadS(candidate.Peer)
 		}
 	}
 	c.listTheSilent(now, p)
