@@ -45,3 +45,14 @@ func TestAThirdRequestDoesNotShowThatItsTrainerGoesOn(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAStepThatWasBegunAheadInAnotherShapeIsCancelled(t *testing.T) {
+	s := newOverlappingScript(t)
+	s.peers[0].hand.WorksAhead, s.partner.hand.WorksAhead = true, true
+	s.finishStep()
+	s.settings.Pipeline.Microbatches++
+	s.takeOver()
+	if s.finishStep(); s.outcome.Cause != string(step.Cancelled) {
+		t.Errorf("the receipt is %v", s.outcome)
+	}
+}

@@ -172,7 +172,7 @@ func (w world) Round(key step.Key, stage int) step.Round {
 func (w world) IsAwaited(step.Key) bool {
 	p, hasStayed := w.oldest(), w.tickedAt.Sub(w.stages[0].openedAt) > w.stages[0].deadline
 	goesOn := func(later *passage) bool { return w.isAskedFor(w.tickedAt, later, p.key.Step-1) }
-	return !p.isAhead() || p.work.IsComplete() || (!p.askedAt.IsZero() && hasStayed) || slices.ContainsFunc(w.passages[1:], goesOn) || w.stages[0].holdsEditionUp()
+	return !p.isAhead() || p.work == nil || p.work.IsComplete() || (!p.askedAt.IsZero() && hasStayed) || slices.ContainsFunc(w.passages[1:], goesOn) || w.stages[0].holdsEditionUp()
 }
 
 func (w world) Deadline(step.Key) time.Duration { return w.stages[0].deadline }
