@@ -379,3 +379,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Where protocol 11 stands](1090-where-protocol-11-stands.md)
 - [Each source skips what was tried of it](1170-each-source-skips-its-own.md)
 - [A witness that comes after the run has gone on](1171-late-witnesses.md)
+- [A cheaper tick](1141-a-cheaper-tick.md)

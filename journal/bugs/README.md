@@ -653,6 +653,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: crashes
 
+- [A doomed step crashes its leader](a-doomed-step-crashes-its-leader.md)
 - [A slow schedule stopped the fastest trainer](a-slow-schedule-stops-the-fastest-trainer.md)
 - [With several optimizers, two schedules crashed](several-optimizers-lack-two-schedules.md)
 - [A model that follows the step had its trainers outvoted](a-model-that-follows-the-step-is-outvoted.md)

@@ -319,7 +319,8 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - `no worker`: A stage has no trainer for *D*, or only hung ones, or nobody left for a cell who has not failed thrice. After two in a row, the next waits 1 s, and twice as long each time, up to *D*/2.
 - `mismatch`, `tainted`: The stages' weights differ, or a worker has computed on another state, as no other could check it in time. It sits out two steps, or twice as many each time.
 - With **overlap**, step *n* is computed on the state after *n* - 2, at each trainer's guess of the update between. An edition's first step and the step after an abort are not. A trainer that has only the state after *n* - 1, as a joiner does, computes on that.
-  Two steps are open at most, and the older one's microbatches go first. An abort voids both, and a new plan or a pause begins up to two steps on.
+  From protocol 11 on, a third step opens if half of each stage has asked for it, and a quarter of the first stage has under a second of forward passes left. It takes the state after *n* - 3 too.
+  The oldest step's microbatches go first. An abort voids all open steps, and a new plan or a pause begins after them.
 - One cost model prices a step from the GPUs, links, paths between neighbours, relays and joiners, and `swarmweave plan` uses it too. A plan begins at one step in all stages, or sooner in one that lags.
   Peers move only to mend an unsafe stage, or to gain 3% of a step beyond what their downloads cost, before churn has changed the stages anyway. Newcomers are seated in batches.
   The plan is rebuilt as soon as 5% of its peers have gone, and after fewer if that gains. A pipeline of 100 or more [looks for moves](../781-placing-by-the-slowest-stage.md#the-leaders-cores) mainly once its step has grown by 5%.
@@ -364,7 +365,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - `swarmweave lab timetable out/job`
 - `--product FILE` runs another build's peers and coordinators under this one's judge.
 - A peer may have `nat: cone`, `symmetric` or `double`, `joins_at_round`, and in a pipeline `trainer: once` or `dropout`. Its `line` may jitter, wander, stall, lose bursts or be policed.
-- `work` may have `state_mb`, `microbatches`, `target_s`, `noise`, `overlap`, `update_s` and `graphs`. Give a coded run `values: gradients`.
+- `work` may have `state_mb`, `microbatches`, `target_s`, `noise`, `overlap`, `depth`, `update_s` and `graphs`. Give a coded run `values: gradients`.
 - Faults kill, pause, cut, throttle, poison, reroute or renumber a peer, `freeze` its trainer, have a household compete with it, or have it `yield` or `misbehave`.
   They can hit a `worker` or the `busiest`, `at: upload`.
 - All trainers hand in together, unless `work.no_barrier` lets each go on as soon as it has its result.

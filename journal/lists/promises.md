@@ -127,7 +127,7 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P42. The gradient is a single process's on the step's microbatches. All stages count the same ones, each once, and at least half of the batch; receipts count `lost_microbatches`. [promises: 1; pipeline]
 - P43. Others of its stage compute the microbatches of a worker that dies, restarts, freezes, is refused or is far too slow. A step aborts only if repair cannot help. [protocol: Microbatches]
 - P44. A step that gets no further aborts after *D*, 20 s or three times its forecast, and after 10 *D* while parcels arrive. [protocol: Microbatches]
-- P45. With overlap, at most two steps are open, each on the state of one or two steps before. An abort voids both, and states stay the same everywhere. [protocol: Microbatches; pipeline: Overlap]
+- P45. With overlap, at most three steps are open, each on a state no older than its trainer has asked for, and than three steps. An abort voids all, and states stay the same everywhere. [protocol: Microbatches; pipeline: Overlap]
 - P46. `cut` divides Llama, GPT-2, Gemma 2, Bloom and Mixtral, keeps tied heads tied, and refuses layers that share or change weights. [pipeline: Cutting a model]
 - P47. `bfloat16`, `int8` and `compact` shrink activations to about a half, quarter and seventh, the last two unbiased, and masks travel exactly. [pipeline: Coding activations]
 - P48. `plan` prints a step's time, tokens a second, monthly traffic, who would rest, and what would help most. [planning]
