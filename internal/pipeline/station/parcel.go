@@ -60,11 +60,20 @@ func (t *transport) HasParcel() bool { return len(t.uplink.queues) > 0 || len(t.
 type Turn struct{ queue, parcel int }
 
 // Next finds a turn on one of the connections that have room. If there is none, wake says when to ask again, or is zero if only
-// an event can help. The oldest step goes first: a neighbour that is behind its quota, or else the oldest parcel.
+// an event can help. A relay's own parcels have as many turns as one of its queues, or they would stand while it is full.
 func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Turn, wake time.Time) {
-	if i := slices.IndexFunc(t.uplink.queues, func(q *queue) bool { return hasRoom(q.to) }); i >= 0 {
-		return &Turn{queue: i, parcel: -1}, wake
+	i := slices.IndexFunc(t.uplink.queues, func(q *queue) bool { return hasRoom(q.to) })
+	if i < 0 || t.relayedInARow >= len(t.uplink.queues) {
+		turn, wake = t.nextOwn(now, hasRoom)
 	}
+	if turn == nil && i >= 0 {
+		return &Turn{queue: i, parcel: -1}, time.Time{}
+	}
+	return turn, wake
+}
+
+// nextOwn has the oldest step go first: a neighbour that is behind its quota, or else the oldest parcel.
+func (t *transport) nextOwn(now time.Time, hasRoom func(hop uint64) bool) (turn *Turn, wake time.Time) {
 	var blocked []*neighbour
 	for i, p := range t.outbox {
 		switch n := p.to; {
@@ -86,8 +95,10 @@ func (t *transport) Next(now time.Time, hasRoom func(hop uint64) bool) (turn *Tu
 // Take returns a turn's write, of about so many bytes.
 func (t *transport) Take(now time.Time, turn *Turn, aboutBytes int) Write {
 	if turn.queue >= 0 {
+		t.relayedInARow++
 		return t.uplink.nextRelayed(now, turn.queue, aboutBytes)
 	}
+	t.relayedInARow = 0
 	i, p := turn.parcel, t.outbox[turn.parcel]
 	w := t.pack(now, p, aboutBytes)
 	if p.isAllSent() {

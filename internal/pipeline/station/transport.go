@@ -23,6 +23,8 @@ type transport struct {
 	worker  *worker.Worker
 	sealKey *ecdh.PrivateKey
 	uplink  uplink
+	// relayedInARow counts the writes since the last of its own.
+	relayedInARow int
 
 	access   pacing.Access
 	downlink pacing.Downlink
