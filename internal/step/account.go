@@ -26,6 +26,7 @@ func (s *seat) hear(a Account) {
 	s.hasFailed = s.hasFailed || a.Failed
 	s.queued, s.onOthers, s.begun, s.had = a.Queued, a.OnOthers, a.Begun, a.Had
 	s.counted.AddAll(a.Counted)
+	s.hearOutput(a)
 	s.refused.AddAll(a.Refused.Intersect(s.holds))
 	for _, c := range a.Contributions {
 		s.note(c)

@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
 	// A repair is spread over so many workers that it takes no longer than this. Each one more may cost a second contribution.
 	repairWithinS = 1
-	// A seat sheds cells if its share is this many times what its rate now calls for, and it would end so much after its stage.
-	overloaded, lateByS = 1.5, 1
 	// A deal makes up for this much of a worker's lag, and leaves it at least this much of what its rate calls for.
 	levelling, leastShare = 0.5, 0.25
+	// Reserves work if they would halve a step, and gain it more than this, which a fault of theirs may cost.
+	reservesGainS = 15
 )
 
 // A taker is a worker that could be granted cells.
@@ -25,6 +26,7 @@ type taker struct {
 // deal returns the record that opens a step, or none while some stage has no worker.
 func (s *Step) deal(key Key, shape Shape, roster [][]Candidate, earlier []*Step) []Record {
 	r := Record{Key: key, Shape: shape}
+	s.Shape = shape
 	takers := make([][]taker, shape.Stages)
 	for stage := range takers {
 		takers[stage] = s.takers(roster[stage], nil)
@@ -72,8 +74,9 @@ func (s *Step) failuresBefore(last *seat) (count int) {
 	return count
 }
 
-// takers lists the workers of a stage that could take cells, once these fences are stored. Those that are giving cells up,
-// or were fenced, take some only if nobody else can. Last come those whose trainers have failed with a cell.
+// takers lists the workers of a stage that could take cells, once these fences are stored. One that is back from an absence is
+// a worker, and after another fault a reserve. Those that are giving cells up, or are about to be fenced, take some only if nobody
+// else can. Last come those whose trainers have failed with a cell.
 func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 	var sound, doubtful, failing []taker
 	for _, candidate := range candidates {
@@ -86,12 +89,16 @@ func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 			continue
 		}
 		fault := seat.fault
+		candidate.Rate = seat.discounted(candidate.Rate)
 		if i := slices.IndexFunc(fences, func(f Fence) bool { return f.Seat == seat.Number }); i >= 0 {
 			fault = max(fault, fences[i].Fault)
 		}
 		switch {
 		case fault >= Refusal:
 		case fault == Failure && s.failuresBefore(seat) >= mostFailures-1:
+		case seat.isFenced() && fault == seat.fault:
+			candidate.IsReserve = candidate.IsReserve || fault != Absence
+			sound = append(sound, taker{Candidate: candidate})
 		case fault != 0:
 			doubtful = append(doubtful, taker{Candidate: candidate})
 		case seat.isClosed:
@@ -104,12 +111,36 @@ func (s *Step) takers(candidates []Candidate, fences []Fence) []taker {
 		}
 	}
 	regular := slices.DeleteFunc(slices.Clone(sound), func(t taker) bool { return t.IsReserve })
+	if s.needsReserves(regular, sound) {
+		return sound
+	}
 	for _, takers := range [...][]taker{regular, sound, doubtful} {
 		if len(takers) > 0 {
 			return takers
 		}
 	}
 	return failing
+}
+
+func (s *Step) needsReserves(regular, all []taker) bool {
+	if len(regular) == 0 || len(regular) == len(all) {
+		return false
+	}
+	withoutS, withS := float64(s.Microbatches)/rateOf(regular), float64(s.Microbatches)/rateOf(all)
+	return withoutS > max(2*withS, withS+reservesGainS)
+}
+
+func rateOf(takers []taker) (rate float64) {
+	for _, t := range takers {
+		rate += t.Rate
+	}
+	return rate
+}
+
+// discounted is a rate less the risk of another absence. A worker that comes and goes gets ever less, until it can hand that in.
+func (s *seat) discounted(rate float64) float64 {
+	const perAbsence, mostAbsences = 4, 8
+	return rate / math.Pow(perAbsence, float64(min(max(0, s.absences-1), mostAbsences)))
 }
 
 // quickest returns as few takers as can do so many cells in good time, beginning with the one that would end first by itself.
@@ -144,10 +175,7 @@ func evened(takers []taker, cells int) []taker {
 
 // divide grants cells in runs, by rate, and seats those takers that need it. Runs keep a record short, and a worker's neighbours few.
 func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
-	var total, sum float64
-	for _, t := range takers {
-		total += t.Rate
-	}
+	total, sum := rateOf(takers), 0.0
 	numbers, from := slices.Collect(cells.All()), 0
 	for i := range takers {
 		t := &takers[i]
@@ -169,11 +197,11 @@ func (s *Step) divide(r *Record, stage int, cells Set, takers []taker) {
 }
 
 // advise brings every seat's advice up to date.
-func (s *Step) advise(roster [][]Candidate, isOldest bool) {
+func (s *Step) advise(roster [][]Candidate, isOldest bool, now time.Duration) {
 	s.isComplete = isOldest && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.left() > 0 }) &&
 		!slices.ContainsFunc(s.stages, func(row stage) bool { return !isEmpty(row.unowed) })
 	unwanted := s.unwanted()
-	sheds, keepsBegun := s.sheds(roster), false
+	sheds, keepsBegun := s.sheds(roster, now), false
 	for _, candidates := range roster {
 		keepsBegun = keepsBegun || slices.ContainsFunc(candidates, func(c Candidate) bool { return c.CannotRepeat && isEmpty(unwanted) })
 	}
@@ -181,11 +209,9 @@ func (s *Step) advise(roster [][]Candidate, isOldest bool) {
 		unwantedCells := s.cellsOf(stage, unwanted)
 		for _, number := range row.seats {
 			seat := s.seat(number)
-			advice := Advice{Shed: without(seat.advice.Shed.Intersect(seat.holds), seat.counted), KeepsBegun: keepsBegun, Complete: s.isComplete}
-			if shed := sheds[number]; shed > 0 {
-				// It keeps what it has begun. A run of the rest is spread evenly over the time that is left.
-				left := without(seat.owes, seat.counted)
-				advice.Shed = lowest(without(left, s.firstTaken(left, min(seat.begun, seat.left()-shed))), shed)
+			advice := Advice{Shed: seat.advice.Shed.Intersect(seat.holds), KeepsBegun: keepsBegun, Complete: s.isComplete}
+			if shed := sheds[seat]; shed > 0 {
+				advice.Shed = s.toShed(seat, shed)
 			}
 			advice.Shed.AddAll(unwantedCells.Intersect(seat.holds))
 			seat.setAdvice(advice)
@@ -197,45 +223,4 @@ func (s *seat) setAdvice(a Advice) {
 	old := s.advice
 	isNew := a.Complete != old.Complete || a.KeepsBegun != old.KeepsBegun || !areEqual(a.Shed, old.Shed)
 	s.advice, s.hasNews = a, s.hasNews || (isNew && !s.isFenced())
-}
-
-// sheds says by how many cells each seat that has slowed down, or stopped, is behind the others of its stage.
-// One that only waits for a repair elsewhere has no more than its share, and sheds nothing. Nor does one that a slower stage hides.
-func (s *Step) sheds(roster [][]Candidate) map[int]int {
-	sheds, takers, leftS := map[int]int{}, make([][]taker, s.Stages), make([]float64, s.Stages)
-	shareS := 0.0
-	for stage := range takers {
-		takers[stage] = s.takers(roster[stage], nil)
-		for _, candidate := range roster[stage] {
-			if seat := s.seatOf(candidate.Worker); seat != nil && !candidate.works() && (candidate.OnlyWaits || len(takers[stage]) > 0) {
-				sheds[seat.Number] = seat.left()
-			}
-		}
-		if len(takers[stage]) == 0 {
-			continue
-		}
-		var rate, left float64
-		for _, t := range takers[stage] {
-			rate, left = rate+t.Rate, left+float64(t.left)
-		}
-		shareS, leftS[stage] = max(shareS, float64(s.Width(stage))/rate), left/rate
-	}
-	endsInS := slices.Max(leftS)
-	for stage := range takers {
-		mostS := overloaded * shareS
-		if slices.ContainsFunc(takers[stage], func(t taker) bool { return t.seat == 0 && t.Rate*leftS[stage] > 1 }) {
-			mostS = min(mostS, shareS+lateByS) // a worker has come since the deal
-		}
-		for _, t := range takers[stage] {
-			if float64(t.left)/t.Rate <= endsInS+lateByS {
-				continue
-			}
-			// It must slow down again to shed again, or slow seats could pass a cell round for ever.
-			seat := s.seat(t.seat)
-			if float64(seat.owes.CountWithout())/t.Rate > mostS && (seat.shedAt == 0 || overloaded*t.Rate < seat.shedAt) {
-				sheds[t.seat], seat.shedAt = t.left-int(leftS[stage]*t.Rate), t.Rate
-			}
-		}
-	}
-	return sheds
 }

@@ -70,7 +70,7 @@ type Link struct {
 
 // Advice is the part of an assignment that is not in the ledger. None of it can make a step count wrongly.
 type Advice struct {
-	// Shed has cells to yield unless they are counted.
+	// Shed has cells to yield. A worker of protocol 10 keeps those that are counted.
 	Shed Set
 	// KeepsBegun spares those that have had a pass, as their next holder would need that of a neighbour again.
 	KeepsBegun bool
@@ -126,9 +126,26 @@ type Account struct {
 	// OnOthers counts those of the queued that wait for a neighbour's link. Only these three may shrink.
 	Queued, OnOthers, Begun int
 	Had                     []Had
+	// Passed counts the passes whose parcels have left, if they make any, and Outgoing the parcels that have not, whatever they wait for.
+	Passed   Flow
+	Outgoing int
 	// Closed says that it will run no more passes in this step.
 	Closed bool
 	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.
 	Failed  bool
 	Refused Set
+}
+
+// A Flow counts forward and backward passes. A loss is one of each.
+type Flow struct{ Forth, Back int }
+
+// Withhold takes note of a parcel that has yet to leave. A last stage's gradient is all that comes of both passes.
+func (a *Account) Withhold(isGradient, isLast bool) {
+	a.Outgoing++
+	if isGradient {
+		a.Passed.Back = max(0, a.Passed.Back-1)
+	}
+	if !isGradient || isLast {
+		a.Passed.Forth = max(0, a.Passed.Forth-1)
+	}
 }

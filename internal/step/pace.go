@@ -86,9 +86,9 @@ func (p *pace) age(passed time.Duration, isAwaited bool, rate float64) {
 
 // A seatPace is how a worker has got on in one seat.
 type seatPace struct {
-	// It has had work queued for so long, and for so much of that while others were done.
-	busy, late time.Duration
-	lag        lag
+	// busy is for how long it has had work queued.
+	busy time.Duration
+	lag  lag
 	// isStalled has it fenced.
 	isStalled bool
 }

@@ -28,7 +28,7 @@ type Queue struct {
 	// proposal stands until an entry of its number is stored. A write that seems to have failed may still land.
 	proposal *Entry
 	ended    []Worker // whose assignments have ended, and who have not been told
-	limits   limits
+	beliefs  beliefs
 	paces    paces
 	tickedAt time.Time
 }
@@ -37,7 +37,7 @@ type Queue struct {
 // A new leader gives it that entry and all later ones, before anything else.
 func New(config Config, decided, oldest uint64) *Queue {
 	assert.That(config.Depth > 0 && oldest > 0, "the queue has room for a step, and entries count from 1")
-	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}, paces: paces{}, limits: limits{}}
+	return &Queue{config: config, version: oldest - 1, decided: decided, waiting: &Step{}, paces: paces{}, beliefs: beliefs{of: map[Worker]*belief{}}}
 }
 
 // Oldest returns New's arguments for the next leader. Earlier entries may be deleted.
@@ -98,6 +98,7 @@ func (q *Queue) Hear(report Report) {
 	if p := q.paces[report.From]; p != nil {
 		p.hear(report.Pulse, hasMoved)
 	}
+	q.beliefs.hear(report.From, q.open)
 }
 
 // Order is what a worker should be doing. Send it when News names the worker, and repeat it now and then.
@@ -140,7 +141,7 @@ func (q *Queue) Stored(entry Entry) (ended []*Step) {
 			assert.That(r.Step == q.decided+uint64(len(q.open))+1, "steps open in order")
 			q.waiting.beginComputing(r.Key, r.Shape)
 			q.open, q.waiting = append(q.open, q.waiting), &Step{}
-			q.limits.relax()
+			q.beliefs.forgetTheGone()
 		}
 		switch s := q.find(r.Key); {
 		case r.Entry == 0 && r.Step > q.decided:
@@ -191,7 +192,7 @@ func (q *Queue) end(s *Step, r Record) (ended []*Step) {
 func (q *Queue) Tick(now time.Time, world World) {
 	const longestTick = time.Second // the leader's own pause is nobody's fault
 	passed := min(now.Sub(q.tickedAt), longestTick)
-	q.tickedAt = now
+	q.tickedAt, q.beliefs.now = now, q.beliefs.now+passed
 	if q.proposal != nil {
 		return
 	}
@@ -201,11 +202,8 @@ func (q *Queue) Tick(now time.Time, world World) {
 		believed, rounds := q.paces.sift(s, rosters[i]), s.hearRounds(world)
 		s.review()
 		mayEnd := i == 0 && (s.doom != nil || world.IsAwaited(s.key))
-		if mayEnd {
-			s.observe(passed, believed, q.limits)
-		}
-		roster := q.limits.apply(believed)
-		s.advise(roster, i == 0)
+		roster := q.beliefs.apply(believed)
+		s.advise(roster, i == 0, q.beliefs.now)
 		r, abort := s.repair(roster, rounds, q.config.Forgo)
 		if mayEnd {
 			r = s.conclude(r, abort, rounds)
@@ -252,7 +250,7 @@ func (q *Queue) opening(world World, step, decided, entry uint64) []Record {
 	assert.That(shape.Stages > 0 && shape.Microbatches > 0, "a step has cells")
 	assert.That(key.Step == step && key.Base <= decided, "a step is computed on a state that exists")
 	key.Entry = entry
-	return q.waiting.deal(key, shape, q.limits.apply(q.paces.sift(q.waiting, world.Roster(key))), q.open)
+	return q.waiting.deal(key, shape, q.beliefs.apply(q.paces.sift(q.waiting, world.Roster(key))), q.open)
 }
 
 // conclude returns the oldest step's outcome in place of its repairs, if it has one. A receipt waits while a member's

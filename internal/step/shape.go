@@ -64,6 +64,9 @@ func (s Shape) InTurn(cells Set) []int {
 
 // firstTaken returns the n of some cells that come first, or all if there are no more.
 func (s Shape) firstTaken(cells Set, n int) (first Set) {
+	if n <= 0 {
+		return nil
+	}
 	inTurn := s.InTurn(cells)
 	for _, cell := range inTurn[:min(n, len(inTurn))] {
 		first.Add(cell)

@@ -43,8 +43,10 @@ type seat struct {
 
 	account
 	advice Advice
-	// shedAt is its rate when it was last found to be behind, or 0.
-	shedAt float64
+	output
+	shedding
+	// absences counts the fences for that which its worker has had in the step.
+	absences int
 	// failedBefore has the cells that it has left out or rejected, and that have been granted anew.
 	failedBefore Set
 	pace         seatPace
@@ -73,6 +75,9 @@ func (t *table) apply(entry uint64, r Record) {
 	isOpening := len(t.seats) == 0
 	for _, seating := range r.Seats {
 		s := &seat{Seat: Seat{seating.Worker, len(t.seats) + 1}, stage: seating.Stage}
+		if earlier := t.seat(t.latest[s.Worker]); earlier != nil {
+			s.absences = earlier.absences
+		}
 		t.seats, t.latest[s.Worker] = append(t.seats, s), s.Number
 		t.stages[s.stage].seats = append(t.stages[s.stage].seats, s.Number)
 	}
@@ -96,6 +101,9 @@ func (t *table) apply(entry uint64, r Record) {
 
 func (t *table) fence(f Fence) {
 	s := t.seat(f.Seat)
+	if f.Fault == Absence {
+		s.absences++
+	}
 	s.fault, s.hasNews = max(s.fault, f.Fault), true
 	s.account, s.pace = account{had: s.had}, seatPace{}
 	for _, spared := range f.Spared {

@@ -118,7 +118,9 @@ func (n *node) hamper(f scenario.Fault, forS float64) {
 		hampered.up, hampered.down = cmp.Or(bytesOf(f.UpMbit), n.up), cmp.Or(bytesOf(f.DownMbit), n.down)
 	}
 	n.machine = hampered
-	n.w.after(learnS, func() { n.believed = hampered })
+	if !n.w.IsNeverEstimated {
+		n.w.after(learnS, func() { n.believed = hampered })
+	}
 	n.w.after(forS, func() { n.machine = was })
 	n.w.after(forS+2*learnS, func() { n.believed = believed })
 }

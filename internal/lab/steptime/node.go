@@ -81,6 +81,11 @@ func (n *node) report() {
 	report.Pulse = step.Pulse{Moves: n.moves, IsBusy: n.isComputing}
 	for i := range report.Steps {
 		report.Steps[i].Queued += n.queued(report.Steps[i].Key)
+		for _, p := range n.outbox {
+			if p.Key == report.Steps[i].Key {
+				report.Steps[i].Withhold(p.IsGradient, n.stage+1 == w.Work.Stages)
+			}
+		}
 	}
 	w.after(n.toLeaderS(), func() {
 		if n.work = work; w.leader != nil {

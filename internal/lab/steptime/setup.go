@@ -39,6 +39,8 @@ type Setup struct {
 	Misjudged float64
 	// DipsPercent of the uplinks fall in each minute, unknown to their peers, as when they serve a fetch or a household uploads.
 	DipsPercent float64
+	// IsNeverEstimated keeps the scenario's throttles and slowdowns from their peers too.
+	IsNeverEstimated bool
 }
 
 // A machine is a volunteer's, in bytes a second.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/step"
 	"github.com/commonweal/swarmweave/internal/step/message"
 )
 
@@ -20,6 +21,7 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 		queued, onOthers := s.queued(now, a.Key)
 		a.Queued, a.OnOthers = a.Queued+queued, onOthers
 	}
+	s.withholdOutbox(account.Steps)
 	report := message.FromReport(account)
 	for i, a := range account.Steps {
 		report.Steps[i].Awaited = s.worker.AwaitedIn(a.Key, a.Seat)
@@ -37,4 +39,17 @@ func (s *Station) Report(now time.Time) *pb.WorkReport {
 		report.Rate = float32(s.capacity(computeS) * (1 - s.trainer.failing))
 	}
 	return report
+}
+
+// withholdOutbox has the accounts count only the passes whose parcels have left.
+func (s *Station) withholdOutbox(accounts []step.Account) {
+	for i := range accounts {
+		at := s.At(accounts[i].Step)
+		isLast := !at.GetShape().GetRing() && at.GetStage()+1 == at.GetShape().GetStages()
+		for _, p := range s.outbox {
+			if p.Key == accounts[i].Key {
+				accounts[i].Withhold(p.IsGradient, isLast)
+			}
+		}
+	}
 }

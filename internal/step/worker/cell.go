@@ -126,7 +126,7 @@ func (s *sheet) advance(c *cell) {
 	}
 	isNeeded := needsBackward || c.isOutputWanted
 	isShed := s.Shed.Has(c.number) && (!s.KeepsBegun || !c.isBegun)
-	if (isNeeded && s.isClosed()) || (isShed && s.lacks(c)) {
+	if (isNeeded && s.isClosed()) || isShed {
 		s.yield(c)
 	}
 	switch {

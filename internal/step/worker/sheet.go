@@ -24,6 +24,7 @@ type sheet struct {
 	hasFailed         bool
 	refused           step.Set
 
+	passed    step.Flow
 	underWay  int // the passes that lead
 	draws     uint64
 	keptBytes int
@@ -138,7 +139,7 @@ func (s *sheet) account(hasRoom bool) step.Account {
 		}
 	}
 	return step.Account{
-		Queued: queued, Begun: begun, Rejected: slices.Clip(s.rejected),
+		Queued: queued, Passed: s.passed, Begun: begun, Rejected: slices.Clip(s.rejected),
 		Key: s.Key, Seat: s.Seat.Number, Granted: s.Granted,
 		Counted: slices.Clone(s.counted), Contributions: slices.Clip(s.contributions),
 		Yielded: slices.Clone(s.yielded), LeftOut: slices.Clone(s.leftOut),

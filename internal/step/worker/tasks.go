@@ -222,6 +222,12 @@ func (s *sheet) finish(task Task, result Result) {
 	defer s.advance(c)
 	s.running--
 	isVoid := result.IsLeftOut || result.IsInputBad
+	if task.Kind != Backward {
+		s.passed.Forth++
+	}
+	if task.Kind != Forward {
+		s.passed.Back++
+	}
 	if task.Kind == Forward && !isVoid {
 		output := c.input
 		if !result.IsRepeatable {
