@@ -68,7 +68,7 @@ type initCommand struct {
 	Sharing string `group:"Pipeline" default:"weighted" enum:"weighted,equal" help:"Whether a peer's microbatches follow its capacity (weighted) or not (equal)."`
 	// Off by default, as a step's gradient is then no longer that of one process. At 0.1 it gained 2 to 4 points of goodput among 640
 	// simulated workers, and nothing among 32. Set it only to compare (journal/532-what-a-death-costs.md).
-	Forgo float32 `group:"Pipeline" help:"The share of its microbatches that a stage may do without if a lost worker had counted them. The default is: repair them all."`
+	Forgo float32 `hidden:"" group:"Pipeline" help:"The share of its microbatches that a stage may do without if a lost worker had counted them. The default is: repair them all."`
 	// Chance is off by default, as its steps took 1.13 times as long on average (0.92 to 1.44, over twenty swarms). Choose it
 	// to compare (journal/94-tenure-nat-and-the-crowd.md), or with equal shares, where planning did harm
 	// (journal/14-measuring-the-pipeline.md).
