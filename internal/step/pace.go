@@ -87,10 +87,10 @@ func (p *pace) age(passed time.Duration, isAwaited bool, rate float64) {
 // A seatPace is how a worker has got on in one seat.
 type seatPace struct {
 	// busy is for how long it has had work queued.
-	busy time.Duration
-	lag  lag
-	// isStalled has it fenced.
-	isStalled bool
+	busy        time.Duration
+	lag, upload lag
+	// Either has it fenced. With the second, what it has contributed is void too.
+	isStalled, isSumLate bool
 }
 
 // paces has one for each worker that an open step's roster lists.
@@ -110,12 +110,16 @@ func (all paces) sift(s *Step, roster [][]Candidate) [][]Candidate {
 		isDown := func(c Candidate) bool { return c.IsSilent || all[c.Worker].isDown() }
 		// If a whole stage falls silent, some are found to be so a moment before the others.
 		mayBeDown := func(c Candidate) bool { return isDown(c) || all[c.Worker].isUnheard() }
-		if !slices.ContainsFunc(candidates, isDown) || len(s.takers(slices.DeleteFunc(slices.Clone(candidates), mayBeDown), nil)) == 0 {
+		if !slices.ContainsFunc(candidates, isDown) {
 			continue
 		}
-		sifted[stage] = slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.IsSilent })
+		sifted[stage] = slices.Clone(candidates)
+		hasNoRate := func(c Candidate) bool { return all[c.Worker].isUnheard() } // or the others would shed all their cells to it
+		if len(s.takers(slices.DeleteFunc(slices.Clone(candidates), mayBeDown), nil)) > 0 {
+			sifted[stage], hasNoRate = slices.DeleteFunc(sifted[stage], func(c Candidate) bool { return c.IsSilent }), isDown
+		}
 		for i, c := range sifted[stage] {
-			if isDown(c) {
+			if hasNoRate(c) {
 				sifted[stage][i].Rate = 0
 			}
 		}
@@ -138,7 +142,7 @@ func (w watch) keepTime() {
 		for _, c := range slices.Concat(w.rosters[i]...) {
 			rates[c.Worker] = max(rates[c.Worker], c.Rate)
 			if seat := s.seatOf(c.Worker); seat != nil {
-				seat.pace.isStalled = false
+				seat.pace.isStalled, seat.pace.isSumLate = false, false
 				// What a later step has queued may wait for its turn, and a trainer that has not come sheds its cells.
 				awaited[c.Worker] = i == 0 && seat.backlog() > 0 && (!c.IsUnready || seat.left() == 0)
 			}
@@ -163,6 +167,9 @@ func (w watch) keepTime() {
 		for stage := range s.stages {
 			w.judge(i, stage, pause, isJudged)
 		}
+	}
+	for stage := range w.open[0].stages {
+		w.judgeUploads(stage)
 	}
 	for _, p := range w.paces {
 		p.hasMoved = false
@@ -235,7 +242,7 @@ func (w watch) hasStalled(i int, seat *seat, others relief, atStake int, commonP
 	if p.stood() > time.Duration(onTrust*float64(w.open[0].patience)) {
 		return true
 	}
-	if len(others) == 0 || slices.ContainsFunc(slices.Concat(w.rosters[i]...), func(c Candidate) bool { return c.CannotRepeat }) {
+	if len(others) == 0 || w.cannotRepeat(i) {
 		return false
 	}
 	p.overtaken += w.passed
@@ -252,6 +259,11 @@ func (w watch) hasStalled(i int, seat *seat, others relief, atStake int, commonP
 		wait = max(wait, 2*row.stalledFor)
 	}
 	return p.still > wait && p.overtaken > least-2*freshFor
+}
+
+// cannotRepeat reports whether a repair may cost a step the sums of other stages too.
+func (w watch) cannotRepeat(i int) bool {
+	return slices.ContainsFunc(slices.Concat(w.rosters[i]...), func(c Candidate) bool { return c.CannotRepeat })
 }
 
 // fence marks a seat, and its worker's later ones where another can have them.
@@ -314,29 +326,6 @@ func (r relief) takes(cells int, commonPause time.Duration) time.Duration {
 		rate, firstS = rate+f.Rate, min(firstS, 2/f.Rate+f.uploadS+leastPauses*max(f.pause, commonPause).Seconds())
 	}
 	return seconds(firstS + float64(cells)/rate)
-}
-
-// A lag times a seat that has a backlog while others are done. Its cells may all be counted, so that it has none to shed,
-// while their parcels trickle through a line that has fallen.
-type lag struct {
-	time       time.Duration
-	owed, work int // the cells that it has, and the most that it has had to do meanwhile
-}
-
-// trickles reports whether the rest of its work would take far longer, at its pace, than the others need for all its cells.
-func (s *seat) trickles(passed time.Duration, others relief) bool {
-	const margin = 2
-	l, owed, work := &s.pace.lag, s.owes.CountWithout(), s.left()+s.backlog()
-	if l.time == 0 || owed > l.owed {
-		*l = lag{owed: owed}
-	}
-	if len(others) == 0 {
-		return false
-	}
-	l.time, l.owed, l.work = l.time+passed, owed, max(work, l.work-(l.owed-owed)) // what it has shed is no progress
-	rest := seconds(l.time.Seconds() * float64(max(1, work)) / max(0.5, float64(l.work-work)))
-	redo := max(others.least(), others.takes(max(s.unsent(), work), 0))
-	return l.time > redo && rest > margin*redo
 }
 
 func lowerMedian[T time.Duration | float64](values []T) T {

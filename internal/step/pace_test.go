@@ -163,3 +163,39 @@ func TestTheNeighbourThatAdmitsTheLeastIsTheOtherSuspect(t *testing.T) {
 		t.Errorf("it suspects %v", suspect.Seat)
 	}
 }
+
+// A hushed bench has some of its workers silent.
+type hushed struct {
+	*bench
+	isSilent map[uint64]bool
+}
+
+func (h hushed) Roster(key Key) [][]Candidate {
+	roster := h.bench.Roster(key)
+	for i, c := range roster[0] {
+		if h.isSilent[c.Peer] {
+			roster[0][i] = Candidate{Worker: c.Worker, IsSilent: true}
+		}
+	}
+	return roster
+}
+
+func TestAStageThatSleepsAndWakesOneByOneLosesNothing(t *testing.T) {
+	h := hushed{newBench(t, 1), map[uint64]bool{}}
+	for tenth := range 100 {
+		for peer := range uint64(2) {
+			late := int(peer) * 3
+			if h.isSilent[peer] = tenth >= 40+late && tenth < 70+late; tenth < 10+late || tenth >= 70+late {
+				h.beat(peer, Pulse{Moves: uint64(1 + tenth)}, Account{})
+			}
+		}
+		h.now = h.now.Add(100 * time.Millisecond)
+		if h.Tick(h.now, h); h.Proposal() != nil || !isEmpty(h.assignment(0).Shed) || !isEmpty(h.assignment(1).Shed) {
+			t.Fatalf("after %d tenths it proposes %+v, or has cells shed", tenth, h.Proposal())
+		}
+	}
+	h.isSilent[0] = true
+	if h.Tick(h.now, h); h.Proposal() == nil || h.Proposal().Records[0].Fences[0].Fault != Absence {
+		t.Errorf("one is silent beside one that is heard, and it proposes %+v", h.Proposal())
+	}
+}

@@ -93,7 +93,7 @@ func (s *seat) fence(isListed bool, needed Set, round Round) Fence {
 		switch {
 		case slices.Contains(round.Refused, c.ID):
 			f.Refused.AddAll(c.Cells)
-		case slices.Contains(round.Dropped, c.ID):
+		case slices.Contains(round.Dropped, c.ID) || s.pace.isSumLate:
 			isDropped = true
 		case s.isFenced() || slices.ContainsFunc(round.Delivered, func(d Contribution) bool { return d.ID == c.ID }):
 			f.Spared = append(f.Spared, c)

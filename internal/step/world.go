@@ -45,6 +45,8 @@ type Candidate struct {
 	CannotRepeat bool
 	// UploadS is how long a contribution takes its uplink. A repair is done only once that has arrived.
 	UploadS float64
+	// Unarrived counts the chunks of its contributions that sound owners still lack.
+	Unarrived int
 }
 
 func (c Candidate) works() bool { return !c.IsExcused && c.Rate > 0 && c.Rate <= math.MaxFloat32 }

@@ -86,6 +86,7 @@ func (c *Conductor) lead(now time.Time) {
 }
 
 func (c *Conductor) propose(now time.Time) {
+	c.noteUploads()
 	c.reconsider(now)
 	c.endHopeless(now)
 	c.queue.Tick(now, world{c})

@@ -21,3 +21,19 @@ func (c *Conductor) isHeldUpBy(now time.Time, stage int) bool {
 	suspect, isFound := p.work.WhoHoldsUp()
 	return isFound && suspect.Stage == stage
 }
+
+// noteUploads tells the oldest step how far its contributions are from their owners. It knows whether a repair would be quicker.
+func (c *Conductor) noteUploads() {
+	p := c.oldest()
+	for stage, candidates := range p.roster.Stages {
+		s := c.stages[stage]
+		if p.work == nil || s.followed != p.work || s.isDecided() {
+			continue
+		}
+		for i, candidate := range candidates {
+			if seat := s.ownSeat(candidate.Peer); seat != nil && seat.isMember() && len(seat.contributions) > 0 {
+				candidates[i].Unarrived = seat.owed.known
+			}
+		}
+	}
+}

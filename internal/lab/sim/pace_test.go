@@ -19,9 +19,9 @@ type paced struct {
 	stages troupe
 }
 
-func newPaced(t *testing.T, stages, width int, pipeline *pb.Pipeline) paced {
+func newPaced(t *testing.T, stages, width int, values uint64, pipeline *pb.Pipeline) paced {
 	t.Helper()
-	settings := &pb.Settings{Stages: uint32(stages), DeadlineMs: uint32(pacedDeadline.Milliseconds()), Values: 512, Pipeline: pipeline}
+	settings := &pb.Settings{Stages: uint32(stages), DeadlineMs: uint32(pacedDeadline.Milliseconds()), Values: values, Pipeline: pipeline}
 	p := paced{newScripted(Churn, stormy, stages*width, settings), t, make(troupe, stages)}
 	always := []span{{0, p.calmAt}}
 	p.judge.disturbances, p.judge.weather, p.judge.throttles, p.dealsLong = always, always, always, true
@@ -93,7 +93,7 @@ func TestNoTimeUpToHalfTheDeadlineCostsAFenceOrAStep(t *testing.T) {
 				for _, width := range widths {
 					t.Run(fmt.Sprintf("%s of %v, overlap %v, %d a stage", name, takes, overlap, width), func(t *testing.T) {
 						t.Parallel()
-						p := newPaced(t, 2, width, &pb.Pipeline{Microbatches: uint32(3 * width), ActivationBytes: parcelBytes, Overlap: overlap})
+						p := newPaced(t, 2, width, 512, &pb.Pipeline{Microbatches: uint32(3 * width), ActivationBytes: parcelBytes, Overlap: overlap})
 						slowDown(p, takes)
 						if p.commit(3); p.tally.Repaired > 0 {
 							t.Errorf("%+v", p.tally.PipelineTally)
@@ -148,7 +148,7 @@ func TestAHangOrAFallenLineCostsAStepLittle(t *testing.T) {
 					t.Parallel()
 					var costs []time.Duration
 					for _, after := range moments {
-						p := newPaced(t, mostStages, width, &pb.Pipeline{Microbatches: uint32(20 * width), ActivationBytes: 50_000, Overlap: overlap})
+						p := newPaced(t, mostStages, width, 512, &pb.Pipeline{Microbatches: uint32(20 * width), ActivationBytes: 50_000, Overlap: overlap})
 						calm := p.commit(1)
 						p.after(after, func() { c.strike(p.stages) })
 						cost := p.commit(3) - calm
@@ -159,6 +159,32 @@ func TestAHangOrAFallenLineCostsAStepLittle(t *testing.T) {
 					t.Log("the longest steps cost", costs)
 				})
 			}
+		}
+	}
+}
+
+// A vector of 128 kB takes 40 s on a line that has fallen, which is within the deadline. Parcels are too small to show it.
+func TestASumThatTricklesIsComputedAgainUnlessAllDo(t *testing.T) {
+	t.Parallel()
+	const values, fallen = 32_000, 3200
+	for _, overlap := range []bool{false, true} {
+		for _, width := range []int{2, 4} {
+			t.Run(fmt.Sprintf("overlap %v, %d a stage", overlap, width), func(t *testing.T) {
+				t.Parallel()
+				pipeline := &pb.Pipeline{Microbatches: uint32(10 * width), ActivationBytes: 100, Overlap: overlap}
+				p := newPaced(t, 2, width, values, pipeline)
+				calm := p.commit(1)
+				p.stages[1][1].up.rate = fallen
+				cost := p.commit(2) - calm
+				if t.Log("the longest step costs", cost); cost > 20*time.Second {
+					t.Error("that is too long")
+				}
+				p = newPaced(t, 2, width, values, pipeline)
+				p.all(func(m *machine) { m.up.rate = 3 * fallen })
+				if p.commit(2); p.tally.Fences[pb.Fault_FAULT_UNDELIVERED] > 0 {
+					t.Errorf("all are slow, and %+v", p.tally.PipelineTally)
+				}
+			})
 		}
 	}
 }
