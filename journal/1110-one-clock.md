@@ -14,6 +14,7 @@ The count rises with every pass and each chunk of a hand-in. While the trainer h
 | --- | --- |
 | It has stood still for longer than others of its stage would need for the cells of all who stand still | For 7 s beside one other, and 3 s beside six or more. A trainer that has stopped saying `alive` has 3 s |
 | Its backlog would take over twice as long, at its pace, as those who are done would need for all its cells | It has already cost them that long |
+| Its sum would take over twice as long to arrive as the others need to make and send it again | It has already cost them that long, and 5 s |
 | It has stood still for 0.6 deadlines | Another is there, though nothing shows that it is quicker |
 | Its peer is silent | Another is heard |
 
@@ -39,6 +40,18 @@ The simulator, three stages, a calm step of 4 to 5.5 s, a deadline of 60 s, hang
 | One is stopped in each stage | 6 | 2.3 to 3.4 | 2.4 to 4.0 |
 | A whole stage is stopped | 6 | 30.1 to 48.4 | 25.0 to 25.6 |
 | | 2 | 25.7 to 32.2 | 24.9 to 25.8 |
+| One uplink falls so that its sum takes 40 s (`TestASumThatTricklesIsComputedAgainUnlessAllDo`; the rule on sums alone) | 4 | 44.3 to 45.3 | 6.7 to 7.3 |
+| | 2 | 42.3 to 44.1 | 9.3 to 13.4 |
+
+On real processes: 13 drawn peers (`lab draw --pipeline --seed 101`) in four stages with overlap, one run each, side by side, with under 0.04% of packets late. A calm step takes 11 to 13 s.
+
+| The step in which | Before | After |
+| --- | --- | --- |
+| A quarter of the trainers hang for 30 s | 32.3 s | 15.1 s |
+| All of a stage's hang for 20 s | 38.1 s | 29.7 s |
+| All of a stage's peers sleep for 6 s | Aborts, and the next commits after 26.4 s | 25.1 s |
+
+In the last, the first peer that woke had all cells shed to it. Now none has a rate until it has been heard for a second.
 
 In the sweep, every trainer or link becomes slow at once, unannounced. Of its first 120 cases, 30 fenced a sound worker or aborted a step.
 

@@ -1,6 +1,6 @@
 # A stage whose trainers all hang holds a step up
 
-**Open** where the stage has spares, and otherwise fixed. MINOR
+**Fixed.** MINOR
 
 **Found by** [the sweep of the new step](../670-judging-the-new-step.md#the-sweep).
 
@@ -10,6 +10,6 @@
 
 **Fix.** [A stage whose trainers are all overdue has none](../750-one-fault-no-abort.md#the-failing-seeds), and has one deadline.
 
-**What is left.** A spare that has had no task is not known to hang. Each is tried in turn, for half of the step's patience: 6700208. [750](../750-one-fault-no-abort.md#the-failing-seeds) lists the sweep's other seeds.
+A spare that has had no task is not known to hang, and each was tried in turn for half of the step's patience: 6700208. With [one clock](../1110-one-clock.md), a fence restarts nothing, so the step ends a deadline after its last move, or 20 s if that is longer.
 
-**Test.** `TestAStageWhoseLastTrainerHangsHoldsNoStepUp` and `TestALoneWorkerThatHangsWithItsSumHasADeadline`. What is left has none.
+**Test.** `TestAStageWhoseLastTrainerHangsHoldsNoStepUp`, `TestALoneWorkerThatHangsWithItsSumHasADeadline` and `TestAWedgedLastWorkerHoldsAStepForADeadline`.

@@ -16,7 +16,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - The code can change too. If a volunteer's link is too slow for it to get in, `status` names a deadline that would do.
 - A stage with fewer than three working peers commits only what the archive has. If that crashes or fills up, the open step aborts, and the stage then waits with `status` at `stalled`.
   Start it again, bring the stage to three volunteers, or `revoke` the ID that `status` gives, which bars its key for good. Once it is revoked or stopped politely, a stage of two goes on. A stage of one does so only in a trial.
-- A script that ends, or makes no call for 30 minutes, is started again. That time then doubles.
+- A script that ends is started again. So is one that makes or answers no call for ten steps and 30 minutes, or 2 if it has stopped saying `alive`. That time then doubles.
 - **To move it**, start the new one beside it. Keep the old one and its folder until `status` has no concern about the new, which also copies what your last two backups need. Steps that were given up since, and backups of a release before 0.2.0, stay with the old folder: `status` then asks for a new backup.
 - **If it has missed over 1,000 steps or 2 GiB (for a large model, up to 96 steps), or starts late, it goes on from the volunteers' checkpoint**, and so must trust it. `status` and `export` say so, and it keeps its last own checkpoint. Nothing newer is exported until you give `export` a `--step`, or start the archive with the `--trust-step` that they name. To give that word in advance, name a step beyond the run's end. One that has so far run without a script needs none.
 - It moves a damaged file to `set-aside/damaged`, and fetches it again. `status` warns until you delete that folder.
@@ -313,7 +313,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
   The bound is for the whole vector. Each member is believed about its own part, and the error of an absent one's is estimated.
 - A retry changes few of a coded result's bits, so only those travel again.
 - A worker hands in a **contribution**: the sum of some cells. Its peer folds a further one into the first, and sends the two as one in a new attempt. A peer with none is a member of weight 0.
-- A worker that dies, restarts, freezes, is refused, passes nothing on for 8 s, or so little that a repair is quicker, is **fenced** in the ledger, which voids whatever of its sum has not arrived. Others of its stage then compute its cells,
+- A worker that restarts, is refused, or is so silent, still or slow [that a repair is quicker](../1110-one-clock.md), is **fenced** in the ledger, which voids whatever of its sum has not arrived. Others of its stage then compute its cells,
   from their neighbours' kept copies, or by a whole trip if the model draws at random. A worker that slows down, says goodbye, or is 2 s and a quarter of a step later than most, gives its remaining cells up.
   Where silences have nearly all been deaths, 1.1 s of one is enough for a fence. A second fence benches it for 2 steps, and further ones for up to 16. A new leader reads all this from the ledger.
 - `no worker`: A stage has no trainer for *D*, or only hung ones, or nobody left for a cell who has not failed thrice. After two in a row, the next waits 1 s, and twice as long each time, up to *D*/2.
@@ -339,7 +339,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - A stage takes the first recipe that it is given. Any other must be equal, but for settings that it lists as `implied`. After a refusal the peer leaves the run, until a recipe is accepted.
 - The first `average` or `pipeline` fixes them, once three members have them or a deadline has passed. Until then a request may be `stale`.
 - `contribute` takes the fields of `average`, and the event's `serial`. Its input is the mean of what you have added since the last, and its weight may be 0. It replies once that is accepted, and the step has no task before.
-- Send the line `{"alive":true}` at once and then each second, between answers, from a thread that no pass holds up. After 3 s without one, others take your microbatches over, and the request ends as `stale`.
+- Send the line `{"alive":true}` at once and then each second, between answers, from a thread that no pass holds up. After 3 s without one, others take your microbatches over if that is quicker.
   A trainer that never sends it has ten times as long as usual for a task, and at least 5 s.
 - Without a `state`, the peer may be moved until the first task, which names its stage.
 - To get only the average, add `"idle": true`. A resting peer's `catch_up` waits until it is woken.
