@@ -25,7 +25,7 @@ func allLack(seats ...uint32) func(int) *pb.Progress {
 
 // loseTheLast has the last of three peers hand in with the others, and die in the round with its upload unfinished.
 func loseTheLast(t *testing.T, after time.Duration, othersStall bool) (s *script, timedAt time.Time) {
-	s = newSwiftScript(t, 3)
+	s = newPloddingScript(t)
 	for s.play(paceEvery, allLack(2)); !s.round.IsTimed(); {
 		s.play(paceEvery, allLack(2))
 	}
@@ -100,7 +100,7 @@ func TestTheRoundAfterACallOffEndsByItsOwnHardEnd(t *testing.T) {
 }
 
 func TestAStragglerStaysOutOfTheRoundAfterACallOff(t *testing.T) {
-	s := newSwiftScript(t, 3)
+	s := newPloddingScript(t)
 	s.play(scriptedDeadline+3*time.Second, allLack(2))
 	s.finishStep()
 	if s.checkWhole(3); s.hasMember(2) || len(s.outcome.CalledOffMs) != 1 {
@@ -281,4 +281,20 @@ func TestAFurtherContributionIsTimedAtItsMembersBitsAndNotAtTheFewest(t *testing
 	if gotS := s.uploadS(2); bits < 2 || gotS < wantS || gotS > 1.3*wantS {
 		t.Errorf("%v bits a value take %v s, and are thought to take %v", bits, wantS, gotS)
 	}
+}
+
+// newPloddingScript has three trainers that are believed so slow that no late sum is worth computing again before the deadline.
+func newPloddingScript(t *testing.T) *script {
+	s := newSwiftScript(t, 3)
+	for _, p := range s.peers {
+		p.hand.ComputeS = 4
+	}
+	return s
+}
+
+func TestASumThatDoesNotArriveIsComputedAgainLongBeforeTheDeadline(t *testing.T) {
+	s := newSwiftScript(t, 3)
+	s.play(scriptedDeadline/2, allLack(2))
+	s.finishStep()
+	s.checkWhole(3)
 }

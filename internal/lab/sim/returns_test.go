@@ -15,7 +15,7 @@ func TestAWorkerThatIsBackWorksInTheNextStepThatOpens(t *testing.T) {
 		"a sleep": func(m *machine, lasts time.Duration) { m.w.strikeOne(m, sleep, lasts) },
 	} {
 		for _, lasts := range []time.Duration{12 * time.Second, 40 * time.Second} {
-			p := newPaced(t, 2, 4, &pb.Pipeline{Microbatches: 200, ActivationBytes: 50_000, Overlap: true})
+			p := newPaced(t, 2, 4, 512, &pb.Pipeline{Microbatches: 200, ActivationBytes: 50_000, Overlap: true})
 			away := p.stages[1][1]
 			p.play(p.now + 3*time.Second)
 			strike(away, lasts)
