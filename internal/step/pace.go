@@ -138,11 +138,15 @@ type watch struct {
 // keepTime lets time pass, and marks the seats that are to be fenced for their pace.
 func (w watch) keepTime() {
 	awaited, rates := map[Worker]bool{}, map[Worker]float64{}
+	busiest := map[Worker]*seat{} // each one's oldest with a queue, which its trainer and its link serve first
 	for i, s := range slices.Backward(w.open) {
 		for _, c := range slices.Concat(w.rosters[i]...) {
 			rates[c.Worker] = max(rates[c.Worker], c.Rate)
 			if seat := s.seatOf(c.Worker); seat != nil {
 				seat.pace.isStalled, seat.pace.isSumLate = false, false
+				if seat.queued > 0 {
+					busiest[c.Worker] = seat
+				}
 				// What a later step has queued may wait for its turn, and a trainer that has not come sheds its cells.
 				awaited[c.Worker] = i == 0 && seat.backlog() > 0 && (!c.IsUnready || seat.left() == 0)
 			}
@@ -161,6 +165,9 @@ func (w watch) keepTime() {
 		p.age(w.passed, awaited[worker] || p.IsBusy, rate)
 	}
 	w.open[0].age(w)
+	for _, seat := range busiest {
+		seat.pace.busy += w.passed
+	}
 	isJudged, pause := map[Worker]bool{}, w.commonPause()
 	for i, s := range w.open {
 		s.watched += w.passed
@@ -201,9 +208,7 @@ func (w watch) judge(i, stage int, commonPause time.Duration, isJudged map[Worke
 		if p == nil || seat.isFenced() || isJudged[seat.Worker] || (seat.unsent() == 0 && seat.backlog() == 0) {
 			continue
 		}
-		if isJudged[seat.Worker] = true; seat.queued > 0 {
-			seat.pace.busy += w.passed
-		}
+		isJudged[seat.Worker] = true
 		if p.stands() {
 			atStake += seat.unsent()
 		}
