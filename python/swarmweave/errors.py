@@ -43,6 +43,10 @@ class Stale(Error):
     """The peer has been moved to another stage, or its stage starts from other weights."""
 
 
+class Outdated(Stale):
+    """A newer state has come before a third open step's first task. Ask for that step again on it."""
+
+
 class NotSaved(Error):
     """The disk did not take a state."""
 
@@ -80,6 +84,7 @@ BY_CODE: dict[str, type[Error]] = {
     "gone": Gone,
     "lost_history": LostHistory,
     "not_saved": NotSaved,
+    "outdated": Outdated,
     "stale": Stale,
     "stopped": Stopped,
     "suspended": Suspended,

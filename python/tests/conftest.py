@@ -1,6 +1,7 @@
 """These tests run the real binary on loopback. They judge answers, never times."""
 
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,6 +10,8 @@ import trails
 from evidence import pytest_runtest_makereport, watch_swarms  # noqa: F401
 
 import swarmweave
+from swarmweave.client import Client
+from swarmweave.torch import Stage
 
 torch.set_num_threads(1)
 
@@ -19,8 +22,26 @@ def discard(peer):
     peer.daemon.kill()
 
 
+@pytest.fixture(params=[2, 3], ids=["two steps", "three steps"])
+def open_steps(request, monkeypatch):
+    """Is every overlapping stage's. With three, contributions are slow, or the leader would not open a third."""
+    if request.param == 3:
+        begin, call = Stage.__init__, Client.call
+
+        def deep_begin(stage, *arguments, overlap=False, **options):
+            begin(stage, *arguments, overlap=overlap, open_steps=3 if overlap else 2, **options)
+
+        def slow_call(client, op, **fields):
+            time.sleep(0.3 * (op == "contribute"))
+            return call(client, op, **fields)
+
+        monkeypatch.setattr(Stage, "__init__", deep_begin)
+        monkeypatch.setattr(Client, "call", slow_call)
+    return request.param
+
+
 @pytest.fixture
-def works(monkeypatch):
+def works(monkeypatch, open_steps):
     """Gathers the trainers' work for test_overlap's reference."""
     trails.follow(monkeypatch)
     return []

@@ -46,6 +46,12 @@ def test_a_residual_has_only_what_receipts_count_through_repairs():
     assert any(len(member.contributions) > 1 for receipt in receipts for member in receipt.members)
 
 
+@pytest.mark.parametrize(("fault", "hook"), [("rewind", "before"), ("join", "after"), ("death", None)])
+def test_a_pipeline_with_three_open_steps_computes_what_one_process_does(fault, hook):
+    deep = Draw(9, "Stage", peers=3, stages=2, clip=0.3, overlap=True, open_steps=3, odd=ODD[1:], fault_step=5)
+    assert play(replace(deep, fault=fault, hook=hook)) == "passed"
+
+
 def test_options_that_exclude_each_other_are_declined_by_name():
     assert play(replace(DRAWS[4], local_steps=2)) == "declined"
 

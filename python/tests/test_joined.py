@@ -128,7 +128,7 @@ def guess_with_overlap(part):
 def guess_in_a_pipeline(part):
     backward(part.module)
     copies = {weight: nn.Parameter(weight.detach().clone()) for weight in part.parameters().values()}
-    lookahead.move_on(part, copies, {weight: weight.grad for weight in copies}, 1)
+    lookahead.move_on(part, copies, lookahead.Share({weight: weight.grad for weight in copies}, 1))
     return [weight.detach() for weight in copies.values()]
 
 

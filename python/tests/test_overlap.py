@@ -17,6 +17,7 @@ import swarmweave
 from swarmweave.torch import Part, Stage, Work, activation_bytes, causal_lm, lane
 from swarmweave.torch.basis import Basis
 from swarmweave.torch.desk import Sitting, _Task
+from swarmweave.torch.lookahead import Share
 from swarmweave.torch.passes import Job, Passes
 from swarmweave.torch.residuals import Residuals
 
@@ -59,15 +60,24 @@ def set_mean(model, gradients):
             weight.grad = sum((each[name] / len(gradients) for each in gradients), torch.zeros_like(weight))
 
 
-def look_ahead(state, stage, own_gradients):
+def look_ahead(state, stage, steps):
+    """Takes an update for each step's own gradients, and the last of them twice."""
     ahead, guesser = copy.deepcopy(state)
-    if own_gradients or guesser.state:
-        set_mean(ahead, own_gradients)
-        nn.utils.clip_grad_norm_(ahead[stage].parameters(), MAX_NORM)
-        guesser.step()
-    for weight, now in zip(ahead.parameters(), state[0].parameters(), strict=True):
-        weight.data = 2 * weight.data - now.data
+    for own_gradients in steps:
+        before = copy.deepcopy(ahead)
+        if own_gradients or guesser.state:
+            set_mean(ahead, own_gradients)
+            nn.utils.clip_grad_norm_(ahead[stage].parameters(), MAX_NORM)
+            guesser.step()
+    for weight, old in zip(ahead.parameters(), before.parameters(), strict=True):
+        weight.data = 2 * weight.data - old.data
     return ahead[stage]
+
+
+def guessed_from(work):
+    """Each step since its base, with the microbatches of it that its guess has seen."""
+    seen = [work.also_guessed_from, work.guessed_from][2 - (work.step - 1 - work.base) :]
+    return list(zip(work.trail.earlier, seen, strict=True))
 
 
 def gradient_of(route, inputs, labels):
@@ -77,18 +87,19 @@ def gradient_of(route, inputs, labels):
 
 
 def one_process(receipts, works, last, microbatches=(MICROBATCHES,), settings=lambda _: {}):
-    """Each replica computes at its own look-ahead of the state two steps before, if its edition has committed since.
+    """Each replica computes at its own look-ahead of an earlier state, if its edition has committed since.
 
     A stage may have counted a microbatch that came through a replica which then lost it, or gave it up.
     """
-    optimizer, older, states = adamw(model := copy.deepcopy(MODEL)), None, {}
+    optimizer, states = adamw(model := copy.deepcopy(MODEL)), {}  # before each step
 
     @functools.cache
     def module_of(trail):
-        work, (before, now) = trail.work, states[trail.work.step]
+        work = trail.work
+        before = states[work.base + 1]
         if work.base == work.step - 1:
-            return copy.deepcopy(now[0][work.stage])
-        seen = [gradient_at(trail.earlier, microbatch) for microbatch in work.guessed_from]
+            return copy.deepcopy(before[0][work.stage])
+        seen = [[gradient_at(earlier, microbatch) for microbatch in own] for earlier, own in guessed_from(work)]
         return look_ahead(before, work.stage, seen)
 
     def gradient_at(trail, microbatch):
@@ -97,14 +108,14 @@ def one_process(receipts, works, last, microbatches=(MICROBATCHES,), settings=la
 
     for step in range(1, last + 1):
         if (own := [receipt for receipt in receipts if receipt.step == step])[0].aborted:
-            older = None
+            states = {}
             continue
         if any(receipt.step == step - 1 and receipt.edition != own[0].edition for receipt in receipts):
-            older = None
+            states = {}
         routes = [[None, None] for _ in range(microbatches[own[0].edition])]
         assert [receipt.weight for receipt in own] == [len(routes)] * 2, step
         optimizer.param_groups[0].update(settings(own[0]))
-        states[step] = older, (older := copy.deepcopy((model, optimizer)))
+        states[step] = copy.deepcopy((model, optimizer))
         for work in (work for work in works if work.step == step and work.receipt):
             for microbatch in work.microbatches:
                 assert routes[microbatch][work.stage] is None
@@ -124,9 +135,8 @@ def train_until(stage, last, works):
     before = None
     while stage.next_step <= last:
         works.append(work := stage.step())
-        if work.guessed_from:  # the reference takes its word for these
-            earlier = work.trail.earlier.work
-            assert work.guessed_from == earlier.microbatches[: len(work.guessed_from)]
+        if work.guessed_from or work.also_guessed_from:  # the reference takes its word for these
+            assert all(own == earlier.work.microbatches[: len(own)] for earlier, own in guessed_from(work))
             if before and before.receipt and before.step == work.step - 1 and not before.receipt.repairs:
                 assert work.guessed_from == before.microbatches[: len(work.guessed_from)]
         before = work
@@ -170,7 +180,7 @@ def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, toge
 
 
 @pytest.mark.parametrize("computes", [False, True], ids=["lone members replay", "the archive computes"])
-def test_an_export_is_that_model_too(swarm_of, together, tmp_path, works, computes):
+def test_an_export_is_that_model_too(swarm_of, together, tmp_path, works, open_steps, computes):
     swarm, *_ = swarm_of(None, **RUN)
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")]
     swarm.add_archive(*[sys.executable, __file__] * computes)
@@ -190,6 +200,8 @@ def test_an_export_is_that_model_too(swarm_of, together, tmp_path, works, comput
 
     found = together(train, peers)
     assert any(work.guessed_from for work in works)
+    assert max(work.step - work.base for work in works if work.receipt) == open_steps
+    assert any(work.also_guessed_from for work in works) == (open_steps == 3)
     assert 2 in ahead and not any(receipt.aborted for receipt in swarm.receipts())
     swarm.export(tmp_path, last)
     want = one_process(swarm.receipts(), works, last)
@@ -197,7 +209,7 @@ def test_an_export_is_that_model_too(swarm_of, together, tmp_path, works, comput
     assert_same([{k: v for k, v in load_file(tmp_path / "model.safetensors").items() if k in want}], want)
 
 
-def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together, works):
+def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together, works, open_steps):
     swarm, *_ = swarm_of(None, **RUN)
     peers, last = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], 24
 
@@ -216,7 +228,8 @@ def test_a_lone_members_replay_of_its_bad_step_costs_no_other(swarm_of, together
         return train_until(stage_of(peer, spoiling, slow_batch), last, works)
 
     found = together(train, peers)
-    assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} <= {2, 3, 4}
+    # The hook spoils the backward passes of whichever step is open beside step 3.
+    assert all(abs(receipt.step - 3) < open_steps for receipt in swarm.receipts() if receipt.aborted)
     assert any(repair.fault == "refusal" for receipt in swarm.receipts() for repair in receipt.repairs)
     assert_same(found, one_process(swarm.receipts(), works, last))
 
@@ -244,7 +257,7 @@ def test_no_guess_follows_a_sum_of_weights_that_have_changed():
         for event in "forward", "backward":
             earlier.waiting.append(_Task(event, {"microbatch": 0, "stage": 0, "stages": 1}, {}, 0))
             earlier.compute()
-        later.earlier = earlier
+        later.earlier = [earlier]
         later.look_ahead()
         return later.passes.work.guessed_from, torch.equal(later.basis.trained[0], part.module[0].weight)
 
@@ -351,7 +364,7 @@ def test_microbatches_that_a_death_has_dealt_again_count_once(swarm_of, together
         assert receipt.weight == MICROBATCHES
 
 
-def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, together, works):
+def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, together, works, open_steps):
     swarm, *_ = swarm_of(None, **RUN)
     peers, seen = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], set()
 
@@ -375,7 +388,7 @@ def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, toge
 
     found = together(train, peers)
     assert not any(receipt.aborted for receipt in swarm.receipts())
-    assert all(count == max(0, step - 2) for step, count in seen)
+    assert seen <= {(step, max(0, step - depth)) for step, _ in seen for depth in (2, open_steps)}
     assert_same(found, one_process(swarm.receipts(), works, 6))
 
 
@@ -384,6 +397,12 @@ def test_a_trainer_without_overlap_is_refused(swarm_of):
     stage_of(ada)
     with pytest.raises(swarmweave.WrongRecipe, match="overlap"):
         stage_of(ben, overlap=False)
+
+
+@pytest.mark.parametrize(("overlap", "count"), [(True, 1), (True, 4), (False, 3)])
+def test_other_numbers_of_open_steps_are_refused(overlap, count):
+    with pytest.raises(swarmweave.Error, match="open_steps is 2, or 3 with overlap"):
+        Stage(None, build, batch, None, overlap=overlap, open_steps=count)
 
 
 def test_weights_that_cannot_be_replaced_by_a_copy_are_refused(swarm_of):
@@ -407,7 +426,7 @@ def test_with_no_microbatch_the_look_ahead_follows_from_a_saved_state_and_leaves
         return made
 
     def coasted(made):
-        (basis := Basis(made, Residuals())).look_ahead(Basis(made, Residuals()), Passes(None, made.module, Work(0, 1)))
+        (basis := Basis(made, Residuals())).look_ahead(Share({}, 0))
         return basis.trained[0]
 
     first, second = part(), part()

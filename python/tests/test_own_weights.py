@@ -33,6 +33,6 @@ def test_a_pipelines_guess_has_the_optimizers_hooks_and_leaves_no_trace():
     optimizer.register_step_pre_hook(lambda *_: torch.nn.utils.clip_grad_value_([weight], 1))
     optimizer.register_step_post_hook(lambda *_: weight.detach().mul_(torch.tensor([1, 0])))
     copies = {weight: torch.nn.Parameter(weight.clone())}
-    lookahead.move_on(Part(model, optimizer), copies, {weight: torch.tensor([[400.0, -400]])}, 4)
+    lookahead.move_on(Part(model, optimizer), copies, lookahead.Share({weight: torch.tensor([[400.0, -400]])}, 4))
     assert copies[weight].tolist() == [[-2, 0]]
     assert (weight.tolist(), weight.grad, dict(optimizer.state)) == ([[0, 0]], None, {})

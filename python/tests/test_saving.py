@@ -124,7 +124,7 @@ def test_a_save_has_nothing_of_a_guess_that_is_made_and_undone_meanwhile():
     part.optimizer.register_step_pre_hook(lambda *_: None)
     part.optimizer.register_step_post_hook(lambda *_: reader.start() or reader.join(0.2))
     copies = {weight: weight.detach().clone() for weight in model.parameters()}
-    lookahead.move_on(part, copies, {weight: torch.ones_like(weight) for weight in copies}, 1)
+    lookahead.move_on(part, copies, lookahead.Share({weight: torch.ones_like(weight) for weight in copies}, 1))
     reader.join()
     assert [bytes(piece) for piece in [*sent, *pieces]] == true
 

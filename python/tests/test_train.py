@@ -60,6 +60,7 @@ def folder(tmp_path, monkeypatch, waits):
         (SETTINGS + 'schedule = "wsd"\ndecay_steps = 9\nwarmup_steps = 4', "decay_steps is 9, but the run has only 12"),
         (SETTINGS + 'saved_config = "a"', "there is no setting"),
         (SETTINGS + 'codec = "int8"', "between stages"),
+        (SETTINGS + "open_steps = 3", "a pipeline with overlap"),
         ('model = "m"\ndata = "d"', "each of: steps, learning_rate"),
     ],
 )

@@ -15,7 +15,7 @@ class Trail:
 
     work: Work
     every: list = field(repr=False)
-    earlier: "Trail | None" = None  # the work that its weights were guessed from
+    earlier: list = field(default_factory=list)  # the work that its weights were guessed from, the oldest first
     taken: dict = field(default_factory=dict)  # by microbatch, for the pass that it added up
     given: list = field(default_factory=list)
 
@@ -51,7 +51,7 @@ def follow(monkeypatch):
 
     def noting_look_ahead(sitting):
         if sitting.earlier:
-            sitting.passes.work.trail.earlier = sitting.earlier.passes.work.trail
+            sitting.passes.work.trail.earlier = [each.passes.work.trail for each in sitting.earlier]
         look_ahead(sitting)
 
     monkeypatch.setattr(Passes, "__init__", noting_begin)

@@ -42,15 +42,22 @@ class Basis:
         with self.in_place():
             self._fingerprint = fingerprint(self.weights())
 
-    def look_ahead(self, earlier: "Basis", passes: Passes | None) -> None:
-        """Guesses the update of the step before, from any passes so far. Weights that have changed stay to be found."""
+    def share_of(self, passes: Passes) -> lookahead.Share:
+        """The sum of the passes so far on these copies, by the part's own weights."""
+        sums = passes.sums()
+        return lookahead.Share(
+            {own: sums[other] for own, other in self._copies.items() if other in sums}, passes.weight
+        )
+
+    def look_ahead(self, *shares: lookahead.Share) -> None:
+        """Guesses the updates of the steps before. Weights that have changed stay to be found."""
         with self.in_place():
             weights = self.weights()
         if self.is_intact(weights):
-            sums, total = (passes.sums(), passes.weight) if passes else ({}, 0.0)
-            own = {weight: sums[other] for weight, other in earlier._copies.items() if other in sums}
-            self._residuals.foresee(self._part, own, total)
-            lookahead.move_on(self._part, self._copies, own, total)
+            sent = [lookahead.Share(dict(sums), weight) for sums, weight in shares]
+            for share in sent:
+                self._residuals.foresee(self._part, *share)
+            lookahead.move_on(self._part, self._copies, *sent)
             self._fingerprint = fingerprint(weights)
 
     def serve(self, part: Part) -> None:

@@ -16,18 +16,21 @@ from typing import Any
 import torch
 
 from ..client import TICK_S, Client, Line
-from ..errors import Stale, Unavailable
+from ..errors import Outdated, Stale, Unavailable
 from ..messages import Json
 from ..peer import in_background
 from . import lane, rooms
 from .activations import Parcel, Tensors
 from .basis import Basis
 from .checkpoint import raw_bytes
+from .lookahead import Share
 from .part import Part
 from .passes import FAILURES, REFUSED, Passes, receive
 
 SEND_BUFFER_BYTES = 1 << 20
 ALIVE_EVERY_S = 1.0
+# The replies that end a step and that withdraw a third one come at once, but on two lines.
+OUTDATED_WITHIN_S = 0.02
 
 _desks: weakref.WeakSet["Desk"] = weakref.WeakSet()
 
@@ -58,7 +61,8 @@ class Sitting:
         self.waiting: collections.deque[_Task] = collections.deque()
         self._computed: queue.SimpleQueue[_Task | None] = queue.SimpleQueue()
         self._failure: Exception | None = None
-        self.earlier: Sitting | None = None  # of the step before, until this one has looked ahead
+        self.earlier: list[Sitting] = []  # of the steps since its base, until this one has looked ahead
+        self._first_sum: tuple[Share, list[int]] | None = None  # that it has handed in, if a third step needs it
 
     def begin(self, client: Client, request: Json, bell: threading.Event, memory: rooms.Memory | None) -> None:
         """The bell rings for each task, and at the end."""
@@ -71,6 +75,7 @@ class Sitting:
         in_background(self._beat)
 
     def close(self) -> None:
+        self.earlier = []
         self._line.hang_up()
         with self._lane.waiting():
             self._sending.result()  # it ends after the call
@@ -81,11 +86,15 @@ class Sitting:
         self.passes.begin_anew()
 
     def release(self) -> None:
+        self._first_sum = None
         self.passes.release()
         self.basis.release()
 
     def was_refused(self) -> bool:
         return self.call.done() and isinstance(self.call.exception(), Stale | Unavailable)
+
+    def is_outdated(self) -> bool:
+        return self.call.done() and isinstance(self.call.exception(), Outdated)
 
     def is_intact(self) -> bool:
         """Reads the weights, if they have been computed with since."""
@@ -137,12 +146,23 @@ class Sitting:
 
     def look_ahead(self) -> None:
         """Is put off until the first task, or the earlier step's end, so that the guess has the most microbatches."""
-        earlier, self.earlier = self.earlier, None
+        earlier, self.earlier = self.earlier, []
         if earlier:
-            # Outputs of a guess that had followed changed weights would leave before this step could be given up.
-            passes = earlier.passes if earlier.is_intact() else None
-            self.basis.look_ahead(earlier.basis, passes)
-            self.passes.work.guessed_from = list(passes.work.microbatches) if passes else []
+            shares, seen = zip(*(sitting.own_sum() for sitting in earlier), strict=True)
+            self.basis.look_ahead(*shares)
+            self.passes.work.also_guessed_from, self.passes.work.guessed_from = [[], *seen][-2:]
+
+    def own_sum(self) -> tuple[Share, list[int]]:
+        """What a later step's guess may rest on, and its microbatches."""
+        # Outputs of a guess that had followed changed weights would leave before this step could be given up.
+        if not self.is_intact():
+            return Share({}, 0), []
+        return self._first_sum or (self.basis.share_of(self.passes), list(self.passes.work.microbatches))
+
+    def keep_mean(self) -> None:
+        """Follows `leave_mean`. Only the first contribution is kept, as later ones are repairs."""
+        share, seen = self.own_sum()
+        self._first_sum = self._first_sum or (share._replace(weight=float(share.weight > 0)), seen)
 
     def compute(self) -> None:
         """Does the next task. An error waits until its step is the script's, which may never be."""
@@ -209,7 +229,7 @@ def _ring(bell: threading.Event, computed: queue.SimpleQueue[_Task | None], _: o
 
 
 class Desk:
-    """Has a sitting for the next step, and with overlap for the step after."""
+    """Has a sitting for the next step, and with overlap for one or two after it."""
 
     def __init__(self, client: Client) -> None:
         for earlier in list(_desks):  # a script may make its stage anew
@@ -225,15 +245,19 @@ class Desk:
     def open(self, request: Json, premise: object, basis: Basis, passes: Passes) -> None:
         self._lane = self._lane if self.sittings else lane.to(passes.device)
         sitting = Sitting(premise, basis, passes, self._lane)
-        sitting.earlier, passes.work.base = self.sittings.get(request["step"] - 1), request["state"]["step"]
+        passes.work.base = base = request["state"]["step"]
+        sitting.earlier = [self.sittings[step] for step in range(base + 1, request["step"])]
         self._memory = rooms.usable(self._memory)
         sitting.begin(self._client, request, self._bell, self._memory)
         self.sittings[request["step"]] = sitting
 
     def keep(self, premises: Mapping[int, object]) -> None:
         """Throws away the work of all other steps, any that was begun on another premise, and any to begin anew."""
-        for step, sitting in list(self.sittings.items()):
-            if sitting.premise != premises.get(step) or (step > min(premises) and sitting.was_refused()):
+        is_spoilt = False  # a sum that is thrown away, on which later guesses may rest
+        for step, sitting in sorted(self.sittings.items()):
+            is_void = is_spoilt or sitting.premise != premises.get(step) or sitting.is_outdated()
+            if is_void or (step > min(premises) and sitting.was_refused()):
+                is_spoilt |= sitting.is_spoilt
                 self.sittings.pop(step).close()
 
     def close(self) -> None:
@@ -254,13 +278,17 @@ class Desk:
     def serve(self, sitting: Sitting) -> int | None:
         """Does tasks until that sitting has a contribution due, whose serial it gives, or has ended."""
         self._work_until(lambda: sitting.call.done() or sitting.due is not None)
-        for later in self.sittings.values():
-            later.look_ahead()
+        if following := self.sittings.get(sitting.passes.work.step + 1):
+            following.look_ahead()
         serial, sitting.due = sitting.due, None
         return None if sitting.call.done() else serial
 
     def finish(self, sitting: Sitting) -> None:
+        """A third step can wait no longer with its guess, which begins on the state before this step's update."""
         self.sittings.pop(sitting.passes.work.step, sitting).close()
+        for later in self.sittings.values():
+            if later.earlier and not futures.wait([later.call], OUTDATED_WITHIN_S).done:
+                later.look_ahead()
 
     def meanwhile(self, call: Callable[[], Json]) -> Json:
         """Does tasks while a request waits for its reply."""

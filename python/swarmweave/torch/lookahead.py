@@ -2,8 +2,10 @@
 
 import contextlib
 import functools
+import itertools
 import threading
 from collections.abc import Callable
+from typing import NamedTuple
 
 import torch
 
@@ -16,40 +18,64 @@ from .seal import fingerprint
 from .twice import undo_of_step
 from .undo import note_draws
 
-# A pipeline looks so many updates ahead. One would only make up for the delay: journal/170-the-look-ahead.md.
+# A pipeline takes the last update under way so many times, and any before it once. Once would only make up for the
+# delay: journal/170-the-look-ahead.md.
 REACH = 2
 BUCKETS = 4
 
 Copies = dict[torch.Tensor, torch.Tensor]
 
 
-@torch.no_grad()
-def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> None:
-    """Moves copies of the weights by the update that this replica's own `sums` of gradients would give.
+class Share(NamedTuple):
+    """What a replica knows of a step under way: the sum of its own gradients, and their weight."""
 
-    The replicas' guesses differ, but their mean is near the true update. With no microbatch, momentum alone moves them.
+    sums: Copies
+    weight: float
+
+
+@torch.no_grad()
+def move_on(part: Part, copies: Copies, *shares: Share) -> None:
+    """Moves copies of the weights by the updates that this replica's own `shares` would give, the oldest first.
+
+    The replicas' guesses differ, but their mean is near the true updates. With no microbatch, momentum moves them.
     """
-    own = {weight: sums[weight] for weight in part.parameters().values() if weight in sums and total_weight}
+    trained, reaches = part.parameters().values(), [*[1] * (len(shares) - 1), REACH]
+    owns = [Share({w: sums[w] for w in trained if w in sums and total}, total) for sums, total in shares]
     if part.hooks() and _needs_hooks(part):
-        _move_on_with_hooks(part, copies, own, total_weight)
+        _move_on_with_hooks(part, copies, owns, reaches)
         return
-    divisor = max(total_weight, arithmetic.norm(own.values()) / part.max_grad_norm if part.max_grad_norm else 0)
+    most = part.max_grad_norm
+    clipped = [Share(sums, max(total, arithmetic.norm(sums.values()) / most if most else 0)) for sums, total in owns]
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
+    stand_ins = {id(weight): copies.get(weight, weight) for weight in weights}
     # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
     count = BUCKETS if is_vetted(optimizer) else 1
     with seeded(part.updates, weights[0].device), arithmetic.updating(weights):
         for bucket in (weights[first::count] for first in range(count)):
-            moved = {w: copies[w] for w in bucket if w in copies and (w in own or optimizer.state.get(w))}
-            before = [copy.clone() for copy in moved.values()]
-            for weight, copy in moved.items():
-                copy.grad = torch.zeros_like(copy)
-                if weight in own:
-                    torch.div(own[weight], divisor, out=copy.grad)
-            if moved:
-                _step_copies(optimizer, set(bucket), copies)
-            for copy, old in zip(moved.values(), before, strict=True):
-                copy.sub_(old).nan_to_num_(0, 0, 0).mul_(REACH * part.learning_rate_factor).add_(old)
-                copy.grad = None
+            held = {weight: copies[weight] for weight in bucket if weight in copies}
+            if any(optimizer.state.get(weight) or weight in own.sums for weight in held for own in owns):
+                guesser = twin_on(optimizer, dict(stand_ins), set(bucket))
+                for own, reach in zip(clipped, reaches, strict=True):
+                    _step_copies(guesser, held, own, reach * part.learning_rate_factor)
+                del guesser
+
+
+def _step_copies(guesser: torch.optim.Optimizer, copies: Copies, own: Share, reach: float) -> None:
+    moved = {weight: copy for weight, copy in copies.items() if weight in own.sums or guesser.state.get(copy)}
+    before = [copy.clone() for copy in moved.values()]
+    for weight, copy in moved.items():
+        copy.grad = _mean(own, weight)
+    if moved:
+        with arithmetic.common_betas(guesser):
+            guesser.step()
+    for copy, old in zip(moved.values(), before, strict=True):
+        copy.sub_(old).nan_to_num_(0, 0, 0).mul_(reach).add_(old)
+        copy.grad = None
+
+
+def _mean(own: Share, weight: torch.Tensor) -> torch.Tensor:
+    mean = torch.zeros_like(weight)
+    return torch.div(own.sums[weight], own.weight, out=mean) if weight in own.sums else mean
 
 
 def _needs_hooks(part: Part) -> bool:
@@ -57,27 +83,19 @@ def _needs_hooks(part: Part) -> bool:
     return part.needs_hooks_or_draws or any(hooks_of(part.optimizer)[::2])
 
 
-def _move_on_with_hooks(part: Part, copies: Copies, sums: Copies, total_weight: float) -> None:
+def _move_on_with_hooks(part: Part, copies: Copies, owns: list[Share], reaches: list[int]) -> None:
     weights = list(part.parameters().values())
 
-    def step() -> None:
+    def step(own: Share) -> None:
         for weight in weights:
-            weight.grad = torch.zeros_like(weight) if weight in sums or part.optimizer.state.get(weight) else None
-            if weight in sums:
-                torch.div(sums[weight], total_weight, out=weight.grad)
+            weight.grad = _mean(own, weight) if weight in own.sums or part.optimizer.state.get(weight) else None
         part.step_optimizer(part.learning_rate_factor)
 
     with seeded(part.updates, weights[0].device):
-        guesses = _weights_after(step, part, weights)
-    for weight, guess in zip(weights, guesses, strict=True):
-        copies[weight].add_(guess.sub_(weight).nan_to_num_(0, 0, 0), alpha=REACH)
-
-
-def _step_copies(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], copies: Copies) -> None:
-    stand_ins = {id(weight): copies.get(weight, weight) for weight in checkpoint.parameters_of(optimizer)}
-    guesser = twin_on(optimizer, stand_ins, bucket)
-    with arithmetic.common_betas(guesser):
-        guesser.step()
+        guesses = _weights_after(part, weights, *(functools.partial(step, own) for own in owns))
+    for (olds, news), reach in zip(itertools.pairwise([weights, *guesses]), reaches, strict=True):
+        for weight, old, new in zip(weights, olds, news, strict=True):
+            copies[weight].add_((new - old).nan_to_num_(0, 0, 0), alpha=reach)
 
 
 class Lookahead:
@@ -92,7 +110,7 @@ class Lookahead:
         self._others = [weight.clone() for weight in self._weights]
         if not part.guesser and _needs_hooks(part):
             step = functools.partial(part.step_optimizer, part.learning_rate_factor)
-            swap(self._weights, _weights_after(step, part, self._weights))
+            swap(self._weights, _weights_after(part, self._weights, step)[0])
         else:
             part.clip()
             guesser = part.guesser or twin(part.optimizer)
@@ -128,16 +146,19 @@ class Lookahead:
             self._weights = self._others = []
 
 
-def _weights_after(step: Callable[[], None], part: Part, weights: list[torch.Tensor]) -> list[torch.Tensor]:
-    """Hooks know the real optimizer and model, so no copy can take their step. It is taken, and undone."""
+def _weights_after(part: Part, weights: list[torch.Tensor], *steps: Callable[[], None]) -> list[list[torch.Tensor]]:
+    """Hooks know the real optimizer and model, so no copy can take their steps. They are taken, and undone."""
     undo, undo_draws = undo_of_step(part), note_draws({weight.device for weight in weights})
     with part.reading, contextlib.ExitStack() as afterwards:
         afterwards.callback(undo)
         afterwards.callback(undo_draws)
         afterwards.callback(setattr, part, "arithmetic", part.arithmetic)
-        with undo.noting_writes():
-            step()
-        return [weight.clone() for weight in weights]
+        found = []
+        for step in steps:
+            with undo.noting_writes():
+                step()
+            found.append([weight.clone() for weight in weights])
+        return found
 
 
 @torch.no_grad()

@@ -52,7 +52,7 @@ class Work:
     Only the last stage has `losses`, of the `microbatches` that it trained on, and those of the `held_out` ones.
     Those that it computed and the step then took from another peer are not listed.
     With overlap, its weights were `guessed_from` these microbatches of the step before, unless its `base`, the step
-    whose state it began on, is that one.
+    whose state it began on, is that one. A third open step is `also_guessed_from` some of the step before that.
     A ring's first stage has trained the model's start on its `microbatches`, and the model's end on its `ends`.
     """
 
@@ -65,6 +65,7 @@ class Work:
     guessed_from: list[int] = field(default_factory=list)
     ends: list[int] = field(default_factory=list)
     base: int | None = None
+    also_guessed_from: list[int] = field(default_factory=list)
 
 
 def mean_loss(losses: list[Loss]) -> float | None:
@@ -88,6 +89,7 @@ class Job:
     # Precedes each microbatch that counts, and may stop the trainer. It is told whether that is for a ring's end.
     examine: Callable[[Work, bool, "Sample"], None] | None = None
     repeatable: bool = False
+    open_steps: int = 2  # with overlap
     # By stage, and by whether it is for a ring's end.
     inspectors: dict[tuple[int, bool], slopes.Inspector] = field(
         default_factory=lambda: collections.defaultdict(slopes.Inspector)
@@ -165,8 +167,10 @@ class Passes:
         self.microbatches_before, self.place = 0, Place(0)  # as its tasks say
         self._ends, self._norms = ends_of(module), norms.layers(module)
         self.device = next(module.parameters()).device
-        # The sums of two steps, and an update's copies, may be yet to come.
-        self._reserve_bytes = 4 * sum(weight.nbytes for weight in self._weights if weight.requires_grad)
+        # The sums of the open steps, and an update's copies, may be yet to come.
+        self._reserve_bytes = (job.open_steps + 2) * sum(
+            weight.nbytes for weight in self._weights if weight.requires_grad
+        )
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends

@@ -31,6 +31,7 @@ DECLINED = {
 # A module that takes no activation at all in so many steps, or runs out of memory in each, is itself at fault.
 MOST_UNFIT_STEPS = 3
 LIKENESS_PROTOCOL = 11  # a trainer of an earlier one would give a likeness to its module
+THIRD_STEP_PROTOCOL = 11
 
 
 class Stage:
@@ -46,6 +47,7 @@ class Stage:
     - `max_grad_norm` clips the whole model's gradient.
     - `codec` rounds what crosses between stages.
     - With `overlap`, the next step's microbatches run while a step is averaged. All trainers of a run must agree on it.
+      With `open_steps=3`, a third step may begin where this peer would idle. Each trainer chooses that for itself.
     - Microbatches keep what their backward pass needs while memory is to spare, or up to `most_graphs` of them. The
       others keep only their input, and are computed again.
     - With `check_gradients`, a trainer stops if all its gradients are turned around, zeroed, or scaled by hooks, or if
@@ -75,6 +77,10 @@ class Stage:
         # microbatches and the averaging run side by side: set it when each takes a good part of a step, and a replica
         # has thousands of tokens in one (journal/222-each-replicas-own-look-ahead.md).
         overlap: bool = False,
+        # A third lets workers go on while two steps are being decided. Off by default, as a loss then takes up to a
+        # fifth more steps, and a trainer holds two more copies of its weights. Set it only if you have measured that it
+        # makes your run's steps a fifth shorter (journal/1145-what-a-third-open-step-costs.md).
+        open_steps: int = 2,
         most_graphs: int | None = None,
         prefetch: Callable[[int], object] | None = None,
         # Off by default, as a script may go by the step's number. Set it in a new run, and 20 s of faults cost no
@@ -94,6 +100,8 @@ class Stage:
 
         if codec not in CODECS:
             raise Error(f"there is no codec {codec!r}: give one of {CODECS}")
+        if open_steps not in (2, 3) or (open_steps == 3 and not overlap):
+            raise Error(f"open_steps is 2, or 3 with overlap, and not {open_steps!r} with overlap={overlap}")
         self._desk, run = Desk(peer.client), peer.check_recipe()
 
         def build_part(stage: int) -> Part:
@@ -115,7 +123,7 @@ class Stage:
             return recipe.describe(part, stage)
 
         self._fitted: set[int] = set()  # the stages whose module has taken an activation here
-        self._may_prove = False
+        self._protocol = 0  # the highest that the run has been seen to speak
         self._unfit_steps = self._full_steps = self._refused_steps = 0
 
         def watched_loss(output: Any, labels: torch.Tensor) -> Any:
@@ -131,7 +139,7 @@ class Stage:
             examination_of(work.stage, is_end=is_end).attend(work.step, sample)
 
         checks = check_gradients, overlap, examine if check_gradients else None
-        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch, *checks, repeatable)
+        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch, *checks, repeatable, open_steps)
         if run.missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part, self._desk)
@@ -232,23 +240,26 @@ class Stage:
         return _counted(work, dict(zip(pool.serials, contributed, strict=True)), receipt, replica.id)
 
     def _sit(self, state: State) -> Sitting | None:
-        """Asks for the next step's microbatches, unless they are under way, and with overlap for the step's after."""
+        """Asks for the next step's microbatches, unless they are under way, and with overlap for later steps'."""
         replica, part = self._replica, self.part
+        if self._protocol < max(LIKENESS_PROTOCOL, THIRD_STEP_PROTOCOL):
+            self._protocol = max(self._protocol, replica.peer.status().protocol)
+        depth = self._job.open_steps if self._protocol >= THIRD_STEP_PROTOCOL else 2
         # What each step's work presumes of the state that it will be handed in on. A load for rounding keeps that.
         premises = {
             state.step + 1 + ahead: (state.stage, replica.doubts, part.updates + ahead)
-            for ahead in range(1 + part.overlaps)
+            for ahead in range(depth if part.overlaps else 1)
         }
         self._desk.keep(premises)
         part.optimizer.zero_grad()
         new = {step: Basis(part, replica.residuals) for step in premises if step not in self._desk.sittings}
         if not (shown := replica.vouch()):  # after the copies and their fingerprints are made
             return None
-        self._may_prove = self._may_prove or replica.peer.status().protocol >= LIKENESS_PROTOCOL
+        may_prove = self._protocol >= LIKENESS_PROTOCOL
         for step, basis in new.items():
             with basis.in_place():
                 work = Work(state.stage, step)
-                passes = Passes(self._job, part.module, work, basis.trained, part.estimates, may_prove=self._may_prove)
+                passes = Passes(self._job, part.module, work, basis.trained, part.estimates, may_prove=may_prove)
             self._desk.open(shown | {"step": step}, premises[step], basis, passes)
         return self._desk.sittings[state.step + 1]
 
@@ -279,6 +290,8 @@ class Stage:
         passes = sitting.passes
         sums, weight = slopes.sample(map(passes.sums().get, sitting.basis.trained)), passes.weight
         passes.leave_mean()
+        if any(sitting in later.earlier for later in self._desk.sittings.values()):
+            sitting.keep_mean()
         sitting.basis.hand_over()
         if self._job.check_gradients:
             slopes.check_mean(sums, weight, slopes.sample(p.grad for p in self.part.parameters().values()))

@@ -153,6 +153,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         max_grad_norm=settings.max_grad_norm or None,
         codec=job.codec,
         overlap=settings.overlap,
+        open_steps=settings.open_steps,
         prefetch=lambda number: fetch(number, place.gaps),
         by_place=True,
         repeatable=True,  # it runs only transformers' own language models, none of which has a generator

@@ -121,9 +121,10 @@ class Settings:
     # Off by default, as each layer's forward pass is then computed twice. Set it if a microbatch's activations do not
     # fit in memory (journal/612-a-current-recipe.md).
     gradient_checkpointing: Annotated[bool, SWITCH] = False
-    # These two are off by default, as they are in `Stage`, which says what each gains and when to set it.
+    # These three are off by default, as they are in `Stage`, which says what each gains and when to set it.
     codec: Annotated[str, _one_of("none", "bfloat16", "int8", "compact")] = "none"
     overlap: Annotated[bool, SWITCH] = False
+    open_steps: Annotated[int, Rule("2 or 3", lambda value: value in (2, 3))] = 2
     saved_config: str = ""  # no setting, but the file that `init` has left beside them, if it is there
     phases: tuple[tuple[int, int], ...] = ()  # nor this, but `growth` with each row's last step in place of its tokens
 
@@ -285,6 +286,8 @@ def _parse(given: dict[str, Any]) -> Settings:
         raise Error('schedule = "wsd" goes with decay_steps or decay_tokens: give both, or neither')
     if settings.stages == 1 and settings.codec != "none":
         raise Error("codec is for what passes between stages: set stages, or leave it out")
+    if settings.open_steps == 3 and not (settings.overlap and settings.stages > 1):
+        raise Error("open_steps is for a pipeline with overlap: set stages and overlap, or leave it out")
     if settings.shorter > 1 and settings.optimizer != "adamw":
         raise Error("shorter has an optimizer of its own: leave one of the two out")
     return settings

@@ -32,6 +32,7 @@ class Draw:
     hides: bool = False  # only some passes do, and by a generator that no trainer can see
     short: bool = False  # a stage's matrix has short vectors, and the rest has AdamW
     overlap: bool = False
+    open_steps: int = 2  # of a pipeline with overlap
     local_steps: int | None = None
     global_batch: int | None = None
     stream: bool = False  # each peer reads its own shard in order, and is dealt nothing

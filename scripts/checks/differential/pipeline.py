@@ -5,7 +5,8 @@ loosely as the codec needs, and that stage is then computed from what it receive
 """
 
 import functools
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 
 import torch
@@ -33,7 +34,9 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
     new_optimizer, trainers = short.PlainOptimizer if draw.short else task.new_optimizer, short.Trainers(receipts)
     states = [State(layer, new_optimizer(draw, layer)) for layer in task.new_model(draw)]
     guesses: dict[tuple[Life, int], list[Tensor]] = {}
+    starts: dict[tuple[Life, int], list[State]] = {}  # a third open step's, after the first of its two guesses
     earlier = []  # the states, by step
+    has_third_step = False
     for step in sorted({receipt["step"] for receipt in receipts}):
         earlier.append(states)
         own = sorted((receipt for receipt in receipts if receipt["step"] == step), key=lambda r: r["stage"])
@@ -43,7 +46,8 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
         sound = [number for number in finite if task.tokens(batches[number]["labels"])]
         if why := own[0]["aborted"]:
             require(draw.fault or 2 * len(finite) < len(batches), f"with no fault, step {step} has aborted: {why}")
-            guesses, states = {}, states if (back := own[0]["rolled_back_to"]) is None else earlier[back]
+            guesses, starts = {}, {}
+            states = states if (back := own[0]["rolled_back_to"]) is None else earlier[back]
             continue
         passes = [list[Pass]() for _ in states]
         for life in lives:
@@ -59,19 +63,27 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
                 allowed = [task.flat(state.model), *guesses.get((one.life, stage), [])]
                 require_weights(one.note, allowed, f"{one.life.name} in step {step}")
                 _check_neighbours(draw, one, passes)
+                has_third_step |= one.note.get("base") == step - 3
         is_rewound = any(r["step"] == step - 1 and r["rolled_back_to"] is not None for r in receipts)
-        guesses = {
-            (life, stage): _guesses(
-                draw,
-                state,
-                [one for one in counted[stage] if one.life is life],
-                functools.partial(trainers.foreseen, life, stage, step, state.optimizer),
-                is_first=is_rewound or life.find("pass", stage=stage)[0]["step"] >= step,
-            )
-            for stage, state in enumerate(states)
-            for life in lives
-            if draw.overlap and life.find("pass", stage=stage, step=step + 1)
-        }
+        guesses, older, starts = {}, starts, {}
+        for (stage, state), life in itertools.product(enumerate(states), lives if draw.overlap else ()):
+            if not (notes := life.find("pass", stage=stage)):
+                continue
+            key, sums = (life, stage), [[one for one in counted[stage] if one.life is life]]
+            sums += _lost_sums(life, passes[stage], counted[stage]) if draw.open_steps == 3 else []
+            as_sent = functools.partial(trainers.foreseen, life, stage, step, state.optimizer)
+            gradients_of = functools.partial(_own_gradients, draw, sums=sums, as_sent=as_sent)
+            is_first = is_rewound or notes[0]["step"] >= step
+            once = [
+                moved for g in gradients_of(state) for moved in reference.guessed(draw, state, g, is_first=is_first)
+            ]
+            if life.find("pass", stage=stage, step=step + 1):
+                guesses[key] = [_twice(state, moved) for moved in once]
+                for start in older.get(key, ()):
+                    ends = (reference.guessed(draw, start, own, is_first=False)[0] for own in gradients_of(start))
+                    guesses[key] += [_twice(start, moved) for moved in ends]
+            if draw.open_steps == 3:  # both guesses have the first's rate
+                starts[key] = [replace(moved, updates=state.updates) for moved in once]
         states = [replace(state, factor=own[0]["learning_rate_factor"]) for state in states]
         means = functools.partial(_short_mean, trainers) if draw.short else _mean
         gradients = [*map(means, states, counted)]
@@ -79,6 +91,7 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
             shares = [(one.gradient, float(one.tokens)) for one in counted[stage]]
             gradients[stage] = coded.as_delivered(receipt, lives, gradients[stage], shares)
         states = _stepped(draw, states, gradients)
+    require(has_third_step == (draw.open_steps == 3), f"with {draw.open_steps} open steps, not so many were used")
     reference.check_ends(draw, lives, states)
 
 
@@ -157,18 +170,26 @@ def _stepped(draw: Draw, states: list[State], gradients: list[Gradient]) -> list
     return [state.stepped(own, rate(draw, state.updates)) for state, own in zip(states, gradients, strict=True)]
 
 
-def _guesses(
-    draw: Draw, state: State, passes: list[Pass], as_sent: Callable[[Tensor], list[Tensor]], *, is_first: bool
-) -> list[Tensor]:
-    """A replica goes twice as far as an update with its own microbatches, of which any number may be done by then."""
-    weights, guesses = list(state.model.parameters()), []
-    for done in range(len(passes) + 1):
-        own = _mean(state, passes[:done])
+def _lost_sums(life: Life, passes: list[Pass], counted: list[Pass]) -> list[list[Pass]]:
+    """One that is fenced in a step may keep its seat two steps on, and has guessed from the sum that it lost."""
+    lost = {one.note.get("sum") for one in passes if one.life is life} - {None, *(one.note["sum"] for one in counted)}
+    return [[one for one in passes if one.note.get("sum") == name] for name in lost]
+
+
+def _own_gradients(
+    draw: Draw, state: State, sums: list[list[Pass]], as_sent: Callable[[Tensor], list[Tensor]]
+) -> Iterator[Gradient]:
+    """A replica guesses an update from its own microbatches, of which any number may be done by then."""
+    for done in (passes[:count] for passes in sums for count in range(len(passes) + 1)):
+        own = _mean(state, done)
         gradient = [
             torch.zeros_like(weight) if part is None and state.optimizer.state.get(weight) else part
-            for weight, part in zip(weights, own, strict=True)
+            for weight, part in zip(state.model.parameters(), own, strict=True)
         ]
         for matrix in as_sent(own[0]) if draw.short and own[0] is not None else gradient[:1]:
-            onces = reference.guesses(draw, state, [matrix, *gradient[1:]], is_first=is_first)
-            guesses += [2 * once - task.flat(state.model) for once in onces]
-    return guesses
+            yield [matrix, *gradient[1:]]
+
+
+def _twice(before: State, after: State) -> Tensor:
+    """It goes twice as far as its last guess."""
+    return 2 * task.flat(after.model) - task.flat(before.model)

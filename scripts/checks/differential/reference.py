@@ -67,10 +67,14 @@ def rate(draw: Draw, update: int) -> float:
     return task.first_rate(draw) * task.schedule(update)
 
 
-def guesses(draw: Draw, state: State, own: Gradient, *, is_first: bool) -> list[Tensor]:
+def guessed(draw: Draw, state: State, own: Gradient, *, is_first: bool) -> list[State]:
     """The first guess after a load may go without a hook after the step: no update has shown that it acts."""
     starts = [state, copy.deepcopy(state)] if draw.hook == "after" and is_first else [state]
-    return [task.flat(start.stepped(own, rate(draw, state.updates), draw.clip).model) for start in starts]
+    return [start.stepped(own, rate(draw, state.updates), draw.clip) for start in starts]
+
+
+def guesses(draw: Draw, state: State, own: Gradient, *, is_first: bool) -> list[Tensor]:
+    return [task.flat(moved.model) for moved in guessed(draw, state, own, is_first=is_first)]
 
 
 def distance(note: Json, weights: Tensor) -> float:

@@ -160,6 +160,7 @@ def main() -> None:
     parser.add_argument("--victims", nargs="+", type=int, choices=[1, 2, 3], default=[1], help="in stages side by side")
     parser.add_argument("--seed", type=int, default=0, help="it also chooses the stage that each phase strikes")
     parser.add_argument("--overlap", action="store_true")
+    parser.add_argument("--open-steps", type=int, choices=[2, 3], default=2, help="with --overlap")
     parser.add_argument("--noise", action="store_true", help="passes draw random numbers, as with dropout")
     parser.add_argument("--hides", action="store_true", help="with --noise: only some do, from a hidden generator")
     parser.add_argument("--short", action="store_true", help="with short vectors")
@@ -167,7 +168,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=2, help="swarms at a time")
     parser.add_argument("--keep", type=Path, help="a folder for the logs of those that fail")
     flags = parser.parse_args()
-    chosen = {name: vars(flags)[name] for name in ("seed", "overlap", "noise", "hides", "short", "codec")}
+    chosen = {name: vars(flags)[name] for name in ("seed", "overlap", "open_steps", "noise", "hides", "short", "codec")}
     draw = dataclasses.replace(DRAW, **chosen)
     torch.set_num_threads(1)
     with ThreadPoolExecutor(flags.jobs) as pool:

@@ -288,7 +288,7 @@ def with_a_stage(script: Script) -> None:
         if (last := sums.get(passes.work.step)) is None or last[0] is not passes:
             sums[passes.work.step] = passes, uuid.uuid4().hex
         counting.clear()
-        counting.update({} if fields.get("repeat") else {"sum": sums[passes.work.step][1]})
+        counting.update({} if fields.get("repeat") else {"sum": sums[passes.work.step][1], "base": passes.work.base})
         return plainly(passes, event, fields, given)
 
     def examine(*arguments: Any, is_end: bool, plainly: Callable[..., None] = Passes._examine) -> None:
@@ -305,6 +305,7 @@ def with_a_stage(script: Script) -> None:
             short = np.fromfile(request["input"], "<f4", 2 * task.WIDTH * task.RANK) if request.get("input") else ()
             script.note("contribution", step=step, serial=request["serial"], sum=name, short=[*map(float, short)])
             trap.reach("contribution", step, request.get("input"))
+            time.sleep(0.3 * (draw.open_steps == 3))  # a third step opens only while two take their time
         if op == "result":
             trap.reach("decided", step, next(stage.part.module.parameters()))
         reply = plainly(op, **request)
@@ -336,7 +337,7 @@ def with_a_stage(script: Script) -> None:
     register_optimizer_step_post_hook(note_update)
     options = {name: value for name, value in script.options.items() if value}
     options |= {"codec": draw.codec, "overlap": draw.overlap, "most_graphs": draw.most_graphs}
-    options["repeatable"] = draw.overlap and not draw.hides
+    options |= {"repeatable": draw.overlap and not draw.hides, "open_steps": draw.open_steps}
     stage = swarmweave.torch.Stage(script.peer, build, batch, loss, max_grad_norm=draw.clip, **options)
     while stage.steps < script.last_step():
         trap.reach("between", stage.next_step, next(stage.part.module.parameters()))
