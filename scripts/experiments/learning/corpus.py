@@ -1,6 +1,6 @@
 """Turns a folder of text files into tokens, with a byte-level BPE that is trained on them.
 
-    python scripts/experiments/learning/corpus.py FOLDER VOCABULARY tokens.npz
+    python scripts/experiments/learning/corpus.py FOLDER VOCABULARY tokens.npz [PATTERN]
 
 One file in 40 is held out for tuning, and another for the final figures.
 """
@@ -12,8 +12,8 @@ import numpy as np
 import tokenizers
 
 
-def main(folder: str, vocabulary: str, out: str) -> None:
-    texts = [path.read_text() for path in sorted(Path(folder).rglob("*.txt"))]
+def main(folder: str, vocabulary: str, out: str, pattern: str = "*.txt") -> None:
+    texts = [path.read_text(errors="replace") for path in sorted(Path(folder).rglob(pattern))]
     parts = {"tuning": texts[::40], "final": texts[20::40], "training": [t for n, t in enumerate(texts) if n % 20]}
     tokenizer = tokenizers.ByteLevelBPETokenizer()
     tokenizer.train_from_iterator(parts["training"], int(vocabulary), show_progress=False)

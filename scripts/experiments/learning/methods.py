@@ -30,7 +30,7 @@ class Dense:
 
     def __init__(self, setting: Setting, name: str) -> None:
         self.kind = "adamw" if name in PROJECTIONS else setting.ends_update if name in ENDS else setting.update
-        self.beta = setting.beta
+        self.beta, self.second_beta = setting.beta, setting.second_beta
         self.state: State = {"count": 0, "first": torch.zeros(()), "second": torch.zeros(())}
 
     def project(self, gradient: torch.Tensor) -> Message:
@@ -51,8 +51,8 @@ class Dense:
             return muon(gradient.lerp(first, self.beta)), state
         over = {"adamw": None, "rows": -1, "scaled": MATRIX}[self.kind]
         squares = gradient.square().mean(over, keepdim=True) if over else gradient.square()
-        state["second"] = second = 0.98 * self.state["second"] + 0.02 * squares
-        return first / (((second / (1 - 0.98**count)).sqrt() + 1e-12) * (1 - self.beta**count)), state
+        state["second"] = second = self.second_beta * self.state["second"] + (1 - self.second_beta) * squares
+        return first / (((second / (1 - self.second_beta**count)).sqrt() + 1e-12) * (1 - self.beta**count)), state
 
 
 class Private:

@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable
 from concurrent import futures
 from pathlib import Path
+from typing import TypeVar
 
 import methods
 import network
@@ -29,6 +30,7 @@ MOST_TOKENS = 1 << 15 if torch.cuda.is_available() else 1 << 11  # in one pass
 
 Loss = Callable[[Weights, torch.Tensor], torch.Tensor]
 Messages = dict[str, methods.Message]
+Kind = TypeVar("Kind", bound=Setting)
 
 
 def gradient_of(weights: Weights, windows: torch.Tensor) -> Weights:
@@ -92,13 +94,17 @@ class Swarm:
         return weights, states
 
 
-def race(tokens: Path, setting: Setting) -> dict[str, object]:
-    """A seed has the same batches in any race."""
+def prepare(setting: Setting) -> None:
     torch.set_num_threads(1)
     if torch.cuda.is_available():
         torch.set_default_device("cuda")
         torch.set_float32_matmul_precision("high")
     torch.manual_seed(setting.seed)
+
+
+def race(tokens: Path, setting: Setting) -> dict[str, object]:
+    """A seed has the same batches in any race."""
+    prepare(setting)
     began, draws = time.monotonic(), np.random.default_rng(setting.seed)
     text, swarm = texts.load(tokens, setting), Swarm(setting)
     for step in range(setting.steps):
@@ -113,15 +119,15 @@ def _compiled_loss() -> Loss:
     return torch.compile(network.loss, dynamic=False)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def main(kind: type[Kind], race: Callable[[Path, Kind], dict[str, object]], usage: str) -> None:
+    parser = argparse.ArgumentParser(description=usage, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("tokens", type=Path)
     parser.add_argument("results", type=Path, help="gets a line for each race")
     parser.add_argument("races", nargs="+")
     parser.add_argument("--all", default="", help="settings of every race")
     parser.add_argument("--jobs", type=int, default=1, help="races at once, on a core each")
     flags = parser.parse_args()
-    settings = [Setting.parse(f"{flags.all},{own}") for own in flags.races]
+    settings = [kind.parse(f"{flags.all},{own}") for own in flags.races]
     with futures.ProcessPoolExecutor(flags.jobs, multiprocessing.get_context("spawn")) as pool:
         races = {pool.submit(race, flags.tokens, setting): setting for setting in settings}
         for done in futures.as_completed(races):
@@ -132,4 +138,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(Setting, race, __doc__)

@@ -1,6 +1,7 @@
 """What one race is."""
 
 from dataclasses import asdict, dataclass
+from typing import Self
 
 WEIGHT_DECAY = 0.1
 
@@ -34,6 +35,7 @@ class Setting:
     shorter: int = 1  # parameters for each value that is sent
     ends_shorter: int = 0  # 0 is `shorter`
     beta: float = 0.9  # of dense vectors
+    second_beta: float = 0.98
     # Short vectors.
     short_beta: float = 0.0
     by_turns: int = 0  # 1 sends one side in a step, at twice the rank
@@ -48,7 +50,7 @@ class Setting:
     drain: float = 1.0  # the share of a part that leaves the residual
 
     @classmethod
-    def parse(cls, text: str) -> "Setting":
+    def parse(cls, text: str) -> Self:
         """Reads `name=value,name=value`. A later value replaces an earlier one."""
         defaults, pairs = asdict(cls()), (pair.split("=") for pair in text.split(",") if pair)
         return cls(**{name: type(defaults[name])(value) for name, value in pairs})
@@ -64,5 +66,5 @@ class Setting:
         return max(0, min(done * 10, (1 - done) / 0.9))
 
     def changes(self) -> dict[str, object]:
-        defaults = asdict(Setting())
+        defaults = asdict(type(self)())
         return {name: value for name, value in asdict(self).items() if value != defaults[name]}
