@@ -63,8 +63,8 @@ func (c *Conductor) hearWork(v *volunteer) {
 		}
 	}
 	widthOf := func(key step.Key) int {
-		if p := c.passageOf(key); p != nil {
-			return c.shapeOf(p).Width(0)
+		if p := c.passageOf(key); p != nil && p.work != nil {
+			return p.work.Width(0)
 		}
 		return 0
 	}

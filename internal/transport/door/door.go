@@ -90,7 +90,7 @@ func (r *Rebuilt) message(form *form, sent []byte, depth int) error {
 		switch f := form.field(number); {
 		case f == nil || !f.comesAs(kind): // it is left out
 		case f.wire != protowire.BytesType:
-			err = r.numbers(f, value, &counts[f.index])
+			err = r.numbers(f, value, &counts[f.index], kind == protowire.BytesType)
 		case counts[f.index] == f.most: // also of a single message, which decoding would merge with the one before
 			r.exceed(f)
 		default:
@@ -109,8 +109,11 @@ func (f *field) comesAs(kind protowire.Type) bool {
 	return kind == f.wire || (f.isList && kind == protowire.BytesType)
 }
 
-// numbers copies one number, or a packed list of them.
-func (r *Rebuilt) numbers(f *field, sent []byte, count *int) error {
+// numbers copies one number, or a packed list of them. Only a list's first piece stays packed, as decoding copies the list for each such.
+func (r *Rebuilt) numbers(f *field, sent []byte, count *int, isPacked bool) error {
+	if isPacked = isPacked && *count == 0 && len(sent) > 0; isPacked {
+		defer r.endBody(r.beginBody(f))
+	}
 	for len(sent) > 0 {
 		size := protowire.ConsumeFieldValue(f.number, f.wire, sent)
 		switch {
@@ -129,7 +132,10 @@ func (r *Rebuilt) numbers(f *field, sent []byte, count *int) error {
 			}
 			value = make([]byte, size) // the others keep their places
 		}
-		r.encoded = append(protowire.AppendTag(r.encoded, f.number, f.wire), value...)
+		if !isPacked {
+			r.encoded = protowire.AppendTag(r.encoded, f.number, f.wire)
+		}
+		r.encoded = append(r.encoded, value...)
 	}
 	return nil
 }
@@ -153,25 +159,35 @@ func (r *Rebuilt) part(f *field, sent []byte, depth int) error {
 			return fmt.Errorf("the message has too many parts, at %s", f.name)
 		}
 	}
-	start := len(r.encoded)
-	r.encoded = protowire.AppendTag(r.encoded, f.number, protowire.BytesType)
 	if f.form == nil {
-		r.encoded = protowire.AppendBytes(r.encoded, r.shorten(f, sent))
+		r.encoded = protowire.AppendBytes(protowire.AppendTag(r.encoded, f.number, protowire.BytesType), r.shorten(f, sent))
 		return nil
 	}
-	const lengthBytes = 4 // a length may be written with leading zeros, so it can be filled in afterwards
-	r.encoded = append(r.encoded, make([]byte, lengthBytes)...)
-	body := len(r.encoded)
+	start := len(r.encoded)
+	body := r.beginBody(f)
 	if err := r.message(f.form, sent, depth+1); err != nil {
 		return err
 	}
-	size := uint32(len(r.encoded) - body)
-	binary.LittleEndian.PutUint32(r.encoded[body-lengthBytes:], 0x808080|size&0x7f|size<<1&0x7f00|size<<2&0x7f0000|size<<3&0x7f000000)
+	r.endBody(body)
 	if isSound := f.form.isSound; isSound != nil && !isSound(r.encoded[body:]) {
 		r.encoded = r.encoded[:start]
 		r.exceed(f)
 	}
 	return nil
+}
+
+// A length may be written with leading zeros, so it can be filled in afterwards.
+const lengthBytes = 4
+
+// beginBody returns where the field's bytes will begin.
+func (r *Rebuilt) beginBody(f *field) (body int) {
+	r.encoded = append(protowire.AppendTag(r.encoded, f.number, protowire.BytesType), make([]byte, lengthBytes)...)
+	return len(r.encoded)
+}
+
+func (r *Rebuilt) endBody(body int) {
+	size := uint32(len(r.encoded) - body)
+	binary.LittleEndian.PutUint32(r.encoded[body-lengthBytes:], 0x808080|size&0x7f|size<<1&0x7f00|size<<2&0x7f0000|size<<3&0x7f000000)
 }
 
 func (r *Rebuilt) shorten(f *field, sent []byte) []byte {
