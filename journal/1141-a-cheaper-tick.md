@@ -12,4 +12,8 @@
 
 Two smaller changes came after that measurement. Whether a seat is fenced is looked up, where it was a search of the whole table. A link's first guess is read only if it is needed.
 
-**What is left** is spread thinly, over 20 ticks a second that each visit all peers. The long stalls are the round's planner, and in the lab the leader has two threads, of which the survey takes one.
+**A real leader of 640** then took 1.8 cores, of which its one loop had 0.3, and the decoding of reports 0.4. The door had unpacked every list of numbers, so a list grew cell by cell.
+Now its first piece stays packed. `BenchmarkWorkersReport` has 13 allocations, from 26, and took 7.1, 7.4 and 9.4 µs, in turn with 15.2, 11.0 and 8.8, on a busy machine.
+Later pieces are still unpacked, as the decoder copies the whole list for each packed one. No gain in a step's time has been shown for any of this.
+
+**What is left** is spread thinly, over 20 ticks a second that each visit all peers. The long stalls are the round's planner. The collector takes a sixth, and was left as it is.
