@@ -32,3 +32,5 @@ Of 900 more with overlap, from 470000000, five fail:
 | `states --ahead --noise --heavy` 56 | An owner on a slow link loses its slices 2 s past the deadline, and [is then waited for](a-straggler-passes-for-a-repair.md). |
 | The same, 49, 63 and 105 | A stage waits for its archive. In the two that were read, most of its peers had just left, and the judge still counted their disks. |
 | `hangs --ahead` 87 | One trainer is left with 80 microbatches, which at the last step's pace take longer than the judge's 30 s. |
+
+With `--deep`, `training --ahead` 41 and `hangs --ahead` 49 outlast the judge's limits, and have no test. [The third step was not seen to be their cause](../1140-a-third-open-step.md#the-judges).
