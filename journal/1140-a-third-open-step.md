@@ -3,7 +3,7 @@
 **The problem.** With two steps open, the time between commits is half a step's life. [With 640 volunteers](1100-a-bad-evening-with-640.md) a step lives 22 s, and a worker computes for 5.
 A third step should fill the wait for the round and the repairs.
 
-**The answer.** It is built and sound, and it stays a trainer's choice. It takes 6 to 10% more steps to the same loss, so a step must get over 13% shorter. With 640 it did not.
+**The answer.** It is built and sound, and it stays a trainer's choice. It takes [6 to 10% more steps](1145-what-a-third-open-step-costs.md) to the same loss, so a step must get over 13% shorter. With 640 it did not.
 
 ## The design
 
