@@ -34,6 +34,8 @@ type coordinatorCommand struct {
 	// Off, as only the supervisor may turn it on, for its child. A crash of etcd then ends the child alone. The gain was not
 	// measured (journal/40-a-ledger-that-rots.md).
 	Worker bool `hidden:"" env:"-" help:"Do the work in this process. The coordinator starts its child so."`
+	// Off likewise. With it, a worker whose first tick takes up to three minutes gets through that (journal/bugs/a-slow-leader-restarts-for-ever.md).
+	Restarted bool `hidden:"" env:"-" help:"The worker before this one has crashed."`
 }
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
@@ -55,8 +57,8 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 		return fmt.Errorf("cannot find this program's file (%w): start it by its full path", err)
 	}
 	code, err := supervisor.Job{
-		Command: func(bool) *exec.Cmd {
-			worker := exec.Command(program, append(withoutToken(os.Args[1:], c.Join), "--worker", "--tethered")...) //nolint:gosec,noctx // ourselves
+		Command: func(restarted bool) *exec.Cmd {
+			worker := exec.Command(program, append(withoutToken(os.Args[1:], c.Join), "--worker", "--tethered", fmt.Sprint("--restarted=", restarted))...) //nolint:gosec,noctx // ourselves
 			worker.Env = append(os.Environ(), tokenVariable+"="+c.Join)
 			return worker
 		},
@@ -78,7 +80,7 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
 	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, MemoryDir: coordinator.MemoryDir, Log: log}
 	config.Force, config.Recover, config.UpToDate = c.Force, c.Recover, c.UpToDate
-	config.RelayRate = float64(c.RelayMbit) * 1e6 / 8
+	config.RelayRate, config.HasRestarted = float64(c.RelayMbit)*1e6/8, c.Restarted
 	unlock, err := ledger.LockFolder(config)
 	if err != nil {
 		return err

@@ -183,7 +183,7 @@ func serve(ctx context.Context, l *ledger.Ledger, era uint64, config ledger.Conf
 
 	served := make(chan struct{})
 	defer close(served)
-	go c.watchForStalls(served) // stopping can get stuck too
+	go c.watchForStalls(served, config.HasRestarted) // stopping can get stuck too
 
 	ctx, stop := context.WithCancelCause(ctx)
 	if !ledger.IsLoopback(l.Address()) {

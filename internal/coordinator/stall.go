@@ -20,16 +20,15 @@ var (
 	planning = watchdog.Duty{Name: "placing the peers", Patience: 2 * time.Minute}
 )
 
-const (
-	// A duty that has taken this many times its patience will never end.
-	hopeless = 4
-	// stuckCrash begins the report of a coordinator that has given up.
-	stuckCrash = "this coordinator is stuck"
-)
+// stuckCrash begins the report of a coordinator that has given up.
+const stuckCrash = "this coordinator is stuck"
+
+// writeTimeout is for a write's first try: ledgerTimeout, or what writes have lately needed.
+func (c *Coordinator) writeTimeout() time.Duration { return c.watchdog.Allows(writing) / 2 }
 
 // watchForStalls keeps the lead away from this coordinator while any duty is overdue. As nothing else frees a stuck
 // goroutine's locks, it finally ends the process, but only if all the others are up: one that restarts may have to wait for them.
-func (c *Coordinator) watchForStalls(served <-chan struct{}) {
+func (c *Coordinator) watchForStalls(served <-chan struct{}, hasRestarted bool) {
 	for tick, wasStuck := time.Tick(watchdog.LookEvery), false; ; {
 		select {
 		case <-served:
@@ -44,7 +43,7 @@ func (c *Coordinator) watchForStalls(served <-chan struct{}) {
 		if wasStuck {
 			c.ledger.Resign()
 		}
-		if used > hopeless && c.ledger.HearsAll() {
+		if watchdog.IsHopeless(used, hasRestarted) && c.ledger.HearsAll() {
 			panic(fmt.Sprintf("%s in %s", stuckCrash, duty.Name))
 		}
 	}

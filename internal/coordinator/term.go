@@ -175,7 +175,7 @@ func (c *Coordinator) endTerm() {
 // claim takes a new epoch and only then reads the ledger, so that no older conductor's write can follow.
 func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Config, error) {
 	defer c.watchdog.Begin(writing)()
-	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 3*c.writeTimeout())
 	defer cancel()
 	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: inParallel, Seed: rand.Uint64()}
 	config.UnsentBytes = recipe.UnsentBytes(c.ledger.LastRecipe())
@@ -308,12 +308,16 @@ func (c *Coordinator) decide(t *term, receipts []*pb.Receipt, store func(context
 	}
 }
 
-// store repeats a write until its outcome is known. If it failed, so has the term.
+// store repeats a write until its outcome is known. If it failed, so has the term. A try that is given up stays in the
+// disk's queue, ahead of the next, so each gets twice the time.
 func (c *Coordinator) store(t *term, write func(context.Context) error) bool {
 	defer c.watchdog.Begin(writing)()
-	for t.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
+	for timeout := c.writeTimeout(); t.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(t.ctx, timeout)
 		err := write(ctx)
+		if ctx.Err() != nil {
+			timeout *= 2
+		}
 		cancel()
 		if err == nil {
 			return true

@@ -41,6 +41,8 @@ type Config struct {
 	Recover bool
 	// Continues says that this process has only closed the ledger to regroup, and knew it to be up to date.
 	Continues bool
+	// HasRestarted says that this process follows one that has crashed.
+	HasRestarted bool
 	// MemoryDir is where a coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
 	MemoryDir string
 	// RelayRate is the most that the coordinator passes on between peers, in bytes a second.

@@ -46,6 +46,25 @@ func (w *Watchdog) Begin(duty Duty) (end func()) {
 	}
 }
 
+// Allows is how long a duty may now take before it is overdue.
+func (w *Watchdog) Allows(duty Duty) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.allows(duty)
+}
+
+func (w *Watchdog) allows(duty Duty) time.Duration { return max(duty.Patience, 2*w.needed[duty]) }
+
+// IsHopeless reports whether work that has used so much of its time will never end. A restart forgets what has been needed.
+// So after one, all work gets the most that any could have earned, or what is only slow would never get to show that.
+func IsHopeless(used float64, hasRestarted bool) bool {
+	const hopeless = 4
+	if hasRestarted {
+		return used > hopeless*mostSlack
+	}
+	return used > hopeless
+}
+
 // Look returns the duty that has used most of its time, and how much. Above 1, it is overdue.
 func (w *Watchdog) Look() (worst Duty, used float64) {
 	w.mu.Lock()
@@ -55,7 +74,7 @@ func (w *Watchdog) Look() (worst Duty, used float64) {
 	}
 	for duty := range w.open {
 		w.open[duty] += LookEvery
-		if part := float64(w.open[duty]) / float64(max(duty.Patience, 2*w.needed[*duty])); part > used {
+		if part := float64(w.open[duty]) / float64(w.allows(*duty)); part > used {
 			worst, used = *duty, part
 		}
 	}

@@ -56,3 +56,26 @@ func TestSlowWorkIsOverdueOnceAndStuckWorkAlways(t *testing.T) {
 		t.Error("an hour later, it still has more time")
 	}
 }
+
+// lives counts the starts that a process needs to get through work of so many looks, up to ten.
+func lives(duty watchdog.Duty, looks int) (count int) {
+	for isOver := false; !isOver && count < 10; count++ {
+		var w watchdog.Watchdog
+		w.Begin(duty)
+		isOver = true
+		for range looks {
+			_, used := w.Look()
+			isOver = isOver && !watchdog.IsHopeless(used, count > 0)
+		}
+	}
+	return count
+}
+
+func TestSlowWorkCostsOneRestartAtMost(t *testing.T) {
+	tick := watchdog.Duty{Name: "tick", Patience: 30 * watchdog.LookEvery}
+	for looks, want := range map[int]int{100: 1, 130: 2, 1800: 2, 2000: 10} {
+		if got := lives(tick, looks); got != want {
+			t.Errorf("a first tick of %d looks takes %d starts, not %d", looks, got, want)
+		}
+	}
+}
