@@ -380,3 +380,4 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Each source skips what was tried of it](1170-each-source-skips-its-own.md)
 - [A witness that comes after the run has gone on](1171-late-witnesses.md)
 - [A cheaper tick](1141-a-cheaper-tick.md)
+- [From a step's last hand-in to the next first pass](1150-the-end-of-a-step.md)

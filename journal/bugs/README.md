@@ -712,6 +712,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A lone coordinator whose syncs took 2 s committed nothing](a-slow-ledger-disk-commits-nothing.md)
+- [A leader whose first tick took over 12 s restarted for ever](a-slow-leader-restarts-for-ever.md)
 - [With overlap, a frozen trainer held a step for a whole deadline](a-frozen-trainer-stalls-a-repair.md)
 - [A raised protocol turned away the only machines with the weights](a-raised-protocol-turns-the-holders-away.md)
 - [An upgraded stage broke its older neighbour](an-upgraded-stage-breaks-its-older-neighbour.md)

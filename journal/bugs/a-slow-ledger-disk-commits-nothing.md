@@ -14,5 +14,5 @@
 
 **Cost.** After a slow spell, a proposal that Raft has dropped without a word is repeated later: after 48 s at worst, where it was 3. A change of leader still ends a try at once.
 
-**What is left.** Such a run is very slow: a write took 14 s, and a step up to a minute. etcd syncs its database twice in every 100 ms, and holds a lock against readers and writers meanwhile.
+**What is left.** Such a run is very slow: a write took 14 s, and two steps about 45. etcd syncs its database twice in every 100 ms, and holds a lock against readers and writers meanwhile.
 A longer `BackendBatchInterval` should mend that. It was not tried, as it changes what every restart has to replay.
