@@ -1291,9 +1291,7 @@ type Pace struct {
 	// The uplink that the deadline needs of this peer, with a margin.
 	LeastUp float32 `protobuf:"fixed32,12,opt,name=least_up,json=leastUp,proto3" json:"least_up,omitempty"`
 	// The peer cannot send all that it owes by the deadline, so its own parts are to go before what it sends as an owner.
-	PartsFirst bool `protobuf:"varint,13,opt,name=parts_first,json=partsFirst,proto3" json:"parts_first,omitempty"`
-	// The step's microbatches are over, and its commit waits for the rounds alone. So the round goes before the next step's parcels.
-	Pressing      bool `protobuf:"varint,1150,opt,name=pressing,proto3" json:"pressing,omitempty"`
+	PartsFirst    bool `protobuf:"varint,13,opt,name=parts_first,json=partsFirst,proto3" json:"parts_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,13 +1413,6 @@ func (x *Pace) GetLeastUp() float32 {
 func (x *Pace) GetPartsFirst() bool {
 	if x != nil {
 		return x.PartsFirst
-	}
-	return false
-}
-
-func (x *Pace) GetPressing() bool {
-	if x != nil {
-		return x.Pressing
 	}
 	return false
 }
@@ -3710,7 +3701,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Path\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +
-	"\x05_site\"\xe4\x05\n" +
+	"\x05_site\"\xc7\x05\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -3726,8 +3717,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05begun\x18n \x01(\bR\x05begun\x12\x19\n" +
 	"\bleast_up\x18\f \x01(\x02R\aleastUp\x12\x1f\n" +
 	"\vparts_first\x18\r \x01(\bR\n" +
-	"partsFirst\x12\x1b\n" +
-	"\bpressing\x18\xfe\b \x01(\bR\bpressing\x1a\xcb\x01\n" +
+	"partsFirst\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +

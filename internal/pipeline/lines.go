@@ -1,5 +1,7 @@
 package pipeline
 
+import "github.com/commonweal/swarmweave/internal/pb"
+
 // These rules are the deal's, and the planner's model of it. See journal/780-every-volunteer-works.md.
 
 // SpareShare is how much of an uplink may be given to microbatches that flow for so long, beside the round of the step before.
@@ -19,6 +21,15 @@ func SpareShare(isFirst bool, roundS, bitS, flowS float64) float64 {
 
 // LeastRoundsShare is a round's, however many parcels wait.
 const LeastRoundsShare = 0.5
+
+// RoundsShare is what a round gets of one way of a link, whose peer does so many microbatches a second.
+func RoundsShare(settings *pb.Pipeline, stage, stages int, rate float32, link float64) float64 {
+	if !IsPositive(rate) {
+		return 1
+	}
+	most, _ := Capacity(settings, stage, stages, 0, link)
+	return max(LeastRoundsShare, 1-float64(rate)/most)
+}
 
 // A Place is where a peer stands in its stage's line: first by End, then by site, and then by Side.
 type Place struct{ End, Side int }

@@ -1,6 +1,24 @@
 package pipeline
 
-import "testing"
+import (
+	"math"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestARoundHasWhatParcelsLeaveOfALinkAndAtLeastHalf(t *testing.T) {
+	settings := &pb.Pipeline{ActivationBytes: 10_000} // a microbatch is 20 kB in the middle, and 10 at an end
+	for _, c := range []struct {
+		stage int
+		rate  float32
+		want  float64
+	}{{1, 1, 0.8}, {2, 1, 0.9}, {1, 5, 0.5}, {1, 0, 1}, {1, float32(math.NaN()), 1}} {
+		if got := RoundsShare(settings, c.stage, 3, c.rate, 100_000); !(math.Abs(got-c.want) < 1e-9) {
+			t.Errorf("in stage %d, at %v microbatches a second, it has %v, not %v", c.stage, c.rate, got, c.want)
+		}
+	}
+}
 
 func TestOnlyTheSlowestLinesKeepMuchInReserve(t *testing.T) {
 	const flowS = 6

@@ -138,7 +138,7 @@ func (p *pacing) classes(hurried bool) (needs, urgent, results []want) {
 		needs = append(needs, want{f, left, need})
 		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
 		most -= min(need, size/round)
-		if hurried || p.Pressing || p.isUnproven(f.From) || p.isUnproven(f.To) {
+		if hurried || p.isUnproven(f.From) || p.isUnproven(f.To) {
 			most = boundless
 		}
 		if early > 0 {

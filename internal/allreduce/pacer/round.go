@@ -28,8 +28,6 @@ type Round struct {
 	WantsOwners, MayRetryLate bool
 	// A large stage's paces are levels. A rehearsal's flows all carry filler.
 	Large, Pipelined, Rehearsing bool
-	// Pressing is as in pb.Pace.
-	Pressing bool
 }
 
 // A Peer is a seat or a guest.

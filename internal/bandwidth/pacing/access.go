@@ -13,8 +13,6 @@ type Access struct {
 	Up, Down float64
 	// Intake is what may be put on the downlink now: a little less than its limit, or more while that is being tried.
 	Intake float64
-	// IsPressed says that a round goes before parcels.
-	IsPressed bool
 	// Paths are those with a limit of their own.
 	Paths []*pb.Estimate_Path
 }
@@ -53,7 +51,7 @@ func (s *Sender) Access(e *pb.Estimate) Access {
 		}
 		return max(positive(rate), min(dip*positive(rate), usual*positive(best)))
 	}
-	a := Access{Up: believe(e.GetUp(), e.GetBestUp(), e.GetUpFilled()), Down: believe(e.GetDown(), e.GetBestDown(), e.GetDownFilled()), Paths: e.GetPaths(), IsPressed: s.pressing}
+	a := Access{Up: believe(e.GetUp(), e.GetBestUp(), e.GetUpFilled()), Down: believe(e.GetDown(), e.GetBestDown(), e.GetDownFilled()), Paths: e.GetPaths()}
 	// A hiccup of some machine can halve an estimate for a second, and the leader would move a hundred microbatches for that.
 	a.Up, a.Down = s.ups.add(a.Up), s.downs.add(a.Down)
 	if lately := s.budgets.most(); s.Uplink.limit > 0 && lately > 0 {

@@ -9,8 +9,8 @@ import (
 // divides what rounds and fetches leave of its downlink among the senders of its parcels, several times a second.
 
 const (
-	// Parcels fill this part of a downlink. Whatever else arrives takes no more than a round's share, as on the uplinks.
-	parcelsPart = 0.95
+	// Parcels fill this part of a downlink. They have the least whatever else arrives, as on the uplinks.
+	parcelsPart, leastParcelsPart = 0.95, 0.45
 	// A sender keeps this part of what it has lately used. The rest goes first to those that have used most of their grants.
 	kept = 0.7
 	// That rest is promised this many times over, as few take all. A router's buffer holds the excess until the next division.
@@ -60,13 +60,13 @@ type Downlink struct{ others gauge }
 // Take notes bytes that no grant covers.
 func (d *Downlink) Take(bytes int) { d.others.bytes += bytes }
 
-// Divide gives every claim its grant, some time after the last division.
-func (d *Downlink) Divide(passed time.Duration, line Access, claims []*Claim) {
+// Divide gives every claim its grant, some time after the last division. The rate is what may be put on the link.
+func (d *Downlink) Divide(passed time.Duration, rate float64, claims []*Claim) {
 	const leastHunger = 0.1
 	if passed <= 0 {
 		return
 	}
-	room := parcelsPart*line.Intake - min(othersMargin*d.others.read(passed, othersMemory), roundsShare(line.IsPressed)*line.Intake)
+	room := max(parcelsPart*rate-othersMargin*d.others.read(passed, othersMemory), leastParcelsPart*rate)
 	used, newest := 0.0, uint64(0)
 	for _, c := range claims {
 		used, newest = used+c.use.read(passed, parcelsMemory), max(newest, c.step)

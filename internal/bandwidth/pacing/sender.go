@@ -21,18 +21,10 @@ const (
 	manyMembers, sparedShare = 32, 0.01
 	// A drip keeps the pace itself, and is given frames this much faster until it has enough in hand.
 	dripHaste = 4
+	// Parcels weigh as much as a round that fills the uplink. Putting the round first, as the older step's, stops the next step's
+	// microbatches in one stage after another, and with them all GPUs. See journal/682-one-scheduler.md.
+	parcelsWeight = 1
 )
-
-// A round has its pace beside any number of parcels, up to so much of a link. It goes first only once it is pressing, which all of a
-// step's rounds are at once. Sooner, it would stop the microbatches in one stage after another. See journal/1150-the-round-goes-first.md.
-const usualShare, PressingShare = 0.5, 0.88
-
-func roundsShare(isPressing bool) float64 {
-	if isPressing {
-		return PressingShare
-	}
-	return usualShare
-}
 
 // A Sender divides one peer's uplink among rounds, parcels and fetches. It finds the budget by itself. The conductor gives each flow of the round a
 // weight, and a ceiling for the links that the sender cannot see. Parcels have theirs from their receivers' grants.
@@ -46,7 +38,6 @@ type Sender struct {
 	fetchers  []uint64
 	reserved  float64 // for the round: a drip gives each connection equal turns, whatever the flows' rates
 	spared    bool    // see sparedShare
-	pressing  bool    // see pb.Pace
 	filling   map[uint64]bool
 	fillUntil time.Time
 	clogged   map[uint64]bool // the flows that are too far behind to be given filler
@@ -61,12 +52,11 @@ type Sender struct {
 // Follow takes the conductor's paces: one for each stage in which the peer with this ID has flows.
 func (s *Sender) Follow(now time.Time, id uint64, paces iter.Seq2[*allreduce.Schedule, *pb.Pace]) {
 	s.planned, s.filling, s.fillUntil, s.Uplink.Least = s.planned[:0], map[uint64]bool{}, now.Add(fillerLease), 0
-	s.spared, s.pressing = false, false
+	s.spared = false
 	for schedule, pace := range paces {
 		mine, _ := schedule.Seat(id)
 		owns := slices.ContainsFunc(schedule.Slices, func(slice *pb.Slice) bool { return slice.Owner == id })
 		s.spared = schedule.CountMembers() > manyMembers && !owns && !pace.Keeper
-		s.pressing = s.pressing || pace.Pressing
 		earlier := len(s.planned)
 		for _, flow := range pace.Flows {
 			if int(flow.Seat) >= len(schedule.Seats) {
@@ -143,16 +133,7 @@ func (s *Sender) set(now time.Time) {
 	if s.DripRate() > 0 {
 		budget *= dripHaste
 	}
-	s.Set(now, budget, append(flows, Flow{Load: Parcels, Rate: s.parcelsWeight() * s.Budget(), Ceiling: 2 * budget}))
-}
-
-// parcelsWeight leaves the round's flows their share, in budgets.
-func (s *Sender) parcelsWeight() float64 {
-	paced, most := 0.0, roundsShare(s.pressing)
-	for _, f := range s.planned {
-		paced += f.Rate / s.Budget()
-	}
-	return min(1, max(1-paced, paced*(1-most)/most))
+	s.Set(now, budget, append(flows, Flow{Load: Parcels, Rate: parcelsWeight * s.Budget(), Ceiling: 2 * budget}))
 }
 
 // DripRate is the budget if that is too low for a frame to be sent at once, or else 0.

@@ -63,12 +63,8 @@ func TestFetchersOfADrippingUplinkGetWhatTheRoundLeaves(t *testing.T) {
 
 func TestParcelsAndARoundShareOneBudget(t *testing.T) {
 	const rate, frameBytes, seconds = 1e6, 10_000, 10
-	for _, c := range []struct {
-		paced, want float64 // the round's parts of the uplink
-		isPressing  bool
-	}{{0, 0, false}, {0.4, 0.4, false}, {0.6, 0.5, false}, {1, 0.5, false}, {0.6, 0.6, true}, {1, PressingShare, true}} {
-		hasRound, paced := c.paced > 0, max(1, c.paced*rate)
-		s, began := Sender{planned: []Flow{{To: 1, Rate: paced, Ceiling: paced}}, pressing: c.isPressing}, time.Unix(1e9, 0)
+	for _, hasRound := range []bool{false, true} {
+		s, began := Sender{planned: []Flow{{To: 1, Rate: rate, Ceiling: rate}}}, time.Unix(1e9, 0)
 		s.Uplink.Raise(rate)
 		s.set(began)
 		sent := map[Load]float64{}
@@ -78,8 +74,8 @@ func TestParcelsAndARoundShareOneBudget(t *testing.T) {
 				sent[f.Load] += frameBytes / rate / seconds
 			}
 		}
-		if math.Abs(sent[Round]+sent[Parcels]-1) > 0.02 || math.Abs(sent[Round]-c.want) > 0.02 {
-			t.Errorf("with the round %+v, the loads have %v of the uplink", c, sent)
+		if math.Abs(sent[Round]+sent[Parcels]-1) > 0.02 || (hasRound && math.Abs(sent[Round]-0.5) > 0.02) {
+			t.Errorf("with a round: %t, the loads have %v of the uplink", hasRound, sent)
 		}
 	}
 }

@@ -23,7 +23,6 @@ func (s *stage) setPace(now time.Time) {
 	mirrored := s.mirroredSeats(now)
 	for i, pace := range s.pacer.Pace(now, round) {
 		seat := s.peers[i]
-		pace.Pressing = round.Pressing
 		pace.Serial, pace.Begun, pace.Ready, pace.Crowded = s.schedule.Serial, s.started(), ready, s.crowded
 		pace.MirroredSeats, pace.MirrorAll = mirrored, s.mirroredAll
 		pace.Keeper, pace.Estimate = seat.keeper, s.remember(seat.volunteer)
@@ -40,9 +39,6 @@ func (s *stage) setPace(now time.Time) {
 	}
 }
 
-// isPressing reports whether the commit waits for the rounds alone. It never does amid a repair, whose parcels must not wait.
-func (s *stage) isPressing() bool { return s.started() && s.followed != nil && s.followed.IsComplete() }
-
 // toPace is the stage as the pacer sees it.
 func (s *stage) toPace(now time.Time) pacer.Round {
 	return pacer.Round{
@@ -51,7 +47,7 @@ func (s *stage) toPace(now time.Time) pacer.Round {
 		Started: s.started(), Timed: s.round.IsTimed(), Deadline: s.deadline, TimeLeft: s.deadline - s.elapsed(now),
 		Retried: s.round.Attempt() > 1, Settled: s.round.IsSettled(), Disputed: s.isInDispute(),
 		WantsOwners: s.wantsGuests, MayRetryLate: s.mayRetryAtDeadline(now),
-		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(), Pressing: s.isPressing(),
+		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(),
 	}
 }
 

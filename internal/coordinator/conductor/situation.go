@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -8,7 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
-	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
 // A link that is not in the way carries this much.
@@ -57,10 +58,17 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	return situation
 }
 
-// besideParcels leaves a round what the next step's microbatches leave of each link once it is pressing.
+// besideParcels leaves a round what the next step's microbatches leave of each link. That counts for the bits: a line that is
+// too slow for many microbatches has nearly all of its link, and one that they fill has half.
 func (s *stage) besideParcels(situation planner.Situation) planner.Situation {
-	if s.overlaps() && s.boundsNoise() {
-		situation.Rates = each(situation.Rates, func(rate float64) float64 { return pacing.PressingShare * rate })
+	if !s.overlaps() || !s.boundsNoise() {
+		return situation
+	}
+	situation.Rates = slices.Clone(situation.Rates)
+	for i, seat := range s.seats {
+		for _, link := range [...]int{forecast.Uplink(i), forecast.Downlink(i)} {
+			situation.Rates[link] *= pipeline.RoundsShare(s.settings.Pipeline, s.index, len(s.stages), seat.last.GetWork().GetRate(), situation.Rates[link])
+		}
 	}
 	return situation
 }

@@ -47,7 +47,7 @@ func (t *transport) grant(passed time.Duration) {
 			claims = append(claims, &n.claim)
 		}
 	}
-	t.downlink.Divide(passed, t.access, claims)
+	t.downlink.Divide(passed, t.access.Intake, claims)
 	for _, n := range t.neighbours {
 		lower, higher := min(n.due(), n.told), max(n.due(), n.told)
 		n.urgent = n.urgent || (n.isLinked && higher > newsworthy*lower && n.claim.IsNear(lower))
