@@ -35,6 +35,7 @@ The commit would have waited for those, and then taken 0.3 s to reach anybody. S
 ## What lost: the round before the parcels
 
 A round had 88% of its links once its step's microbatches were over, which is in all stages at once. Its bits were chosen for that, its flows ran as fast as the links allowed, and owners sent their own parts first.
+The commit `pacing: try a step's rounds before the next step's parcels` has all but the last.
 
 | Seconds, without and with it | Steps each | Step | First pass to last hand-in | From there to the commit | Late packets |
 | --- | --- | --- | --- | --- | --- |

@@ -379,5 +379,6 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Where protocol 11 stands](1090-where-protocol-11-stands.md)
 - [Each source skips what was tried of it](1170-each-source-skips-its-own.md)
 - [A witness that comes after the run has gone on](1171-late-witnesses.md)
+- [A third open step](1140-a-third-open-step.md)
 - [A cheaper tick](1141-a-cheaper-tick.md)
 - [From a step's last hand-in to the next first pass](1150-the-end-of-a-step.md)
