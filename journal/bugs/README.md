@@ -1098,6 +1098,11 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 - [`status` hid an archive that exported nothing, if another did](status-hides-an-archive-that-exports-nothing.md)
 - [`status` had no concern about an archive whose audit was stuck](status-hides-an-audit-that-is-stuck.md)
 - [Beside weightless founders, a refused step waited for its whole deadline](abstainers-hold-a-refused-step-open.md)
+- [One absence benches a worker](one-absence-benches-a-worker.md)
+- [A peer that returns goes to the wrong stage](a-returner-goes-to-the-wrong-stage.md)
+- [A misread downlink rests a peer for good](a-misread-downlink-rests-a-peer-for-good.md)
+- [Newcomers all go to one stage](newcomers-all-go-to-one-stage.md)
+- [A fast newcomer is taken for a slow one](a-fast-newcomer-is-taken-for-a-slow-one.md)
 
 ## Fixed: tests and scripts
 

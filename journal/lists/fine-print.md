@@ -315,7 +315,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - A worker hands in a **contribution**: the sum of some cells. Its peer folds a further one into the first, and sends the two as one in a new attempt. A peer with none is a member of weight 0.
 - A worker that restarts, is refused, or is so silent, still or slow [that a repair is quicker](../1110-one-clock.md), is **fenced** in the ledger, which voids whatever of its sum has not arrived. Others of its stage then compute its cells,
   from their neighbours' kept copies, or by a whole trip if the model draws at random. A worker that slows down, says goodbye, or is 2 s and a quarter of a step later than most, gives its remaining cells up.
-  Where silences have nearly all been deaths, 1.1 s of one is enough for a fence. A second fence benches it for 2 steps, and further ones for up to 16. A new leader reads all this from the ledger.
+  Where silences have nearly all been deaths, 1.1 s of one is enough for a fence. A second fault benches it for 2 steps, and further ones for up to 16. One with 40% of its stage's rate is benched from its fourth. A new leader reads all this from the ledger.
 - `no worker`: A stage has no trainer for *D*, or only hung ones, or nobody left for a cell who has not failed thrice. After two in a row, the next waits 1 s, and twice as long each time, up to *D*/2.
 - `mismatch`, `tainted`: The stages' weights differ, or a worker has computed on another state, as no other could check it in time. It sits out two steps, or twice as many each time.
 - With **overlap**, step *n* is computed on the state after *n* - 2, at each trainer's guess of the update between. An edition's first step and the step after an abort are not. A trainer that has only the state after *n* - 1, as a joiner does, computes on that.
@@ -326,7 +326,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
   The plan is rebuilt as soon as 5% of its peers have gone, and after fewer if that gains. A pipeline of 100 or more [looks for moves](../781-placing-by-the-slowest-stage.md#the-leaders-cores) mainly once its step has grown by 5%.
 - A peer whose link costs a pipeline more than its GPU brings **rests**: it gets no microbatches or results, but may relay and aggregate. It wakes if fewer than three work in its stage.
   With `--noise`, a slow peer may instead be a **spare**, which follows the results and computes only when needed. One that works [gets few microbatches](../780-every-volunteer-works.md), so that it can send few bits.
-- A silent peer keeps its seat for 30 s, or after a restore for 10, but a pipeline is planned without it after 8. A trainer that stops asking for steps is passed over after half a deadline.
+- A silent peer keeps its seat for 30 s, after a restore for 10, and for 120 if it works in a pipeline's stage with three others. A pipeline is planned without it after 8. A trainer that stops asking for steps is passed over after half a deadline.
   One that names no state may have the only weights, so its stage waits for it: if it is gone for good, stop or revoke its peer.
 - In a stage of over 256, a peer is told only of its own groups, and works out its own rates. So what it hears does not grow with the swarm.
 
