@@ -77,6 +77,13 @@ func (t *Tally) Hazard() float64 {
 	return max(usual, t.deaths/(t.peerSeconds+calmSeconds))
 }
 
+// IsLikelyDead reports whether to give a silent peer up pays. That saves the rest of the wait, and a wrong guess costs a repair, which
+// takes half as long again: journal/1131-what-a-repair-waits-for.md. It takes deaths to show that, so a calm run's hiccups are free.
+func (t *Tally) IsLikelyDead(now time.Time, l *Life) bool {
+	const breakEven = 0.6
+	return t.deaths > breakEven*(t.deaths+t.hiccups+1) && t.Fatality(now, l) > breakEven
+}
+
 // Fatality is the chance that a peer which has fallen silent is dead. Until more is known, four in five are.
 // One that has lately come back from a silence is taken to have them at that rate.
 func (t *Tally) Fatality(now time.Time, l *Life) float64 {

@@ -201,26 +201,22 @@ func (c *Conductor) listTheSilent(now time.Time, p *passage) {
 	}
 }
 
-// withoutTheDying gives up a worker before its silence is sure, if others are ready, and its round has left it behind or the run's silences
-// have nearly all been deaths. A wrong guess costs a repair, and a right one saves the rest of the wait. Several at once are rather behind one bad link.
+// withoutTheDying gives up a worker before its silence is sure, if others are ready, and its round has left it behind or it is likely dead.
+// More than a few at once are rather behind one bad link.
 func (s *stage) withoutTheDying(now time.Time, own *crew.Crew, peers []crew.Peer) []crew.Peer {
-	const leastFatality = 0.85
+	const few = 12 // one in so many
 	isLeftBehind := func(v *volunteer) bool { return s.seatOf[v.id] != nil && s.isLeftBehind(now, s.seatOf[v.id]) }
 	isDoubtful := func(p crew.Peer) bool {
 		return s.volunteers[p.Peer].Unheard(now) > presumeAfter || isLeftBehind(s.volunteers[p.Peer])
 	}
-	doubtful := those(peers, isDoubtful)
-	if len(doubtful) != 1 {
+	couldRepair := func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() && !isDoubtful(p) }
+	if doubtful := len(those(peers, isDoubtful)); doubtful == 0 || doubtful > max(1, len(peers)/few) || !slices.ContainsFunc(peers, couldRepair) {
 		return peers
 	}
-	heard := slices.DeleteFunc(slices.Clone(peers), isDoubtful)
-	if !slices.ContainsFunc(heard, func(p crew.Peer) bool { return own.Stints[p.Peer].IsReady() }) {
-		return peers
-	}
-	if v := s.volunteers[doubtful[0].Peer]; isLeftBehind(v) || s.allChurn.Fatality(now, &v.life) >= leastFatality {
-		return heard
-	}
-	return peers
+	return slices.DeleteFunc(peers, func(p crew.Peer) bool {
+		v := s.volunteers[p.Peer]
+		return isDoubtful(p) && (isLeftBehind(v) || s.allChurn.IsLikelyDead(now, &v.life))
+	})
 }
 
 // isFenced reports whether the peer has had seats in the stage's step, and has none left.
