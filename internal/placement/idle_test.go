@@ -215,11 +215,18 @@ func TestNewcomersThatComeOneByOneAreSpreadBeforeTheyAreMeasured(t *testing.T) {
 }
 
 func TestOneStagesRoundHasTheLinksToItselfSoFastComputersOnSlowLinesWork(t *testing.T) {
-	swarm := alike(30, 50, 300)
-	for i := range 12 {
-		swarm.Peers[i].Up, swarm.Peers[i].Compute, swarm.Peers[i].Reachable = 20*mbit, float64(1+3*count(i < 4)), false
+	swarm := Swarm{Nominal: true}
+	for _, kind := range []struct {
+		count           int
+		upMbit, compute float64
+	}{{2, 1000, 10}, {8, 100, 0.3}, {8, 50, 1}, {4, 20, 6}, {8, 20, 0.4}} {
+		for range kind.count {
+			p := volunteer(uint64(len(swarm.Peers)), kind.upMbit, max(200, kind.upMbit))
+			p.Compute, p.Reachable = kind.compute, kind.upMbit > 20
+			swarm.Peers = append(swarm.Peers, p)
+		}
 	}
-	work := pipelined(1, 480)
+	work := pipelined(1, 600)
 	work.VectorBytes, work.Noise, work.Overlap = 200e6, 0.05, true
 	if plan := must(Place(swarm, work, 1)); plan.Idled != nil {
 		t.Errorf("%v are idled", plan.Idled)
