@@ -1000,6 +1000,7 @@ type SeatAccount struct {
 	PassedForth   uint32                 `protobuf:"varint,1120,opt,name=passed_forth,json=passedForth,proto3" json:"passed_forth,omitempty"`
 	PassedBack    uint32                 `protobuf:"varint,1121,opt,name=passed_back,json=passedBack,proto3" json:"passed_back,omitempty"`
 	Outgoing      uint32                 `protobuf:"varint,1122,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Reweighed     uint32                 `protobuf:"varint,1130,opt,name=reweighed,proto3" json:"reweighed,omitempty"`
 	Closed        bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	Failed        bool                   `protobuf:"varint,11,opt,name=failed,proto3" json:"failed,omitempty"`
 	Refused       []uint32               `protobuf:"varint,12,rep,packed,name=refused,proto3" json:"refused,omitempty"`
@@ -1135,6 +1136,13 @@ func (x *SeatAccount) GetPassedBack() uint32 {
 func (x *SeatAccount) GetOutgoing() uint32 {
 	if x != nil {
 		return x.Outgoing
+	}
+	return 0
+}
+
+func (x *SeatAccount) GetReweighed() uint32 {
+	if x != nil {
+		return x.Reweighed
 	}
 	return 0
 }
@@ -2245,7 +2253,7 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05cells\x18\x04 \x03(\rR\x05cells\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x01R\x06weight\"\xf3\x04\n" +
+	"\x06weight\x18\x05 \x01(\x01R\x06weight\"\x92\x05\n" +
 	"\vSeatAccount\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.swarmweave.v1.StepKeyR\x03key\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x18\n" +
@@ -2261,7 +2269,8 @@ const file_swarmweave_v1_step_proto_rawDesc = "" +
 	"\fpassed_forth\x18\xe0\b \x01(\rR\vpassedForth\x12 \n" +
 	"\vpassed_back\x18\xe1\b \x01(\rR\n" +
 	"passedBack\x12\x1b\n" +
-	"\boutgoing\x18\xe2\b \x01(\rR\boutgoing\x12\x16\n" +
+	"\boutgoing\x18\xe2\b \x01(\rR\boutgoing\x12\x1d\n" +
+	"\treweighed\x18\xea\b \x01(\rR\treweighed\x12\x16\n" +
 	"\x06closed\x18\n" +
 	" \x01(\bR\x06closed\x12\x16\n" +
 	"\x06failed\x18\v \x01(\bR\x06failed\x12\x18\n" +

@@ -15,6 +15,7 @@ type account struct {
 	failed                  Set
 	refused                 Set
 	queued, onOthers, begun int
+	reweighed               int
 	had                     []Had
 
 	isHeard, isClosed, hasFailed, contradicts bool
@@ -25,6 +26,7 @@ func (s *seat) hear(a Account) {
 	s.isClosed = s.isClosed || a.Closed
 	s.hasFailed = s.hasFailed || a.Failed
 	s.queued, s.onOthers, s.begun, s.had = a.Queued, a.OnOthers, a.Begun, a.Had
+	s.reweighed = max(s.reweighed, a.Reweighed)
 	s.counted.AddAll(a.Counted)
 	s.hearOutput(a)
 	s.refused.AddAll(a.Refused.Intersect(s.holds))

@@ -82,8 +82,8 @@ type Receipt struct {
 	Forgone []Set
 	// Missing has the microbatches that no stage has counted.
 	Missing Set
-	// Moved counts those that a second worker has taken over in some stage.
-	Moved int
+	// Reweighed counts those whose loss may have been computed more than once.
+	Reweighed int
 }
 
 // An Abort says why a step has no result.

@@ -129,6 +129,8 @@ type Account struct {
 	// Passed counts the passes whose parcels have left, if they make any, and Outgoing the parcels that have not, whatever they wait for.
 	Passed   Flow
 	Outgoing int
+	// Reweighed counts the cells whose loss it has computed again, for a neighbour's sake.
+	Reweighed int
 	// Closed says that it will run no more passes in this step.
 	Closed bool
 	// Failed says that its open sum is lost. If a pass gave no finite numbers, Refused has the cells that may be the cause.

@@ -156,7 +156,7 @@ func (s *Step) decide(rounds []Round) (*Receipt, *Abort) {
 	if s.phase != Reducing {
 		return nil, nil
 	}
-	receipt := &Receipt{Missing: slices.Clone(s.skipped), Moved: s.moved.CountWithout()}
+	receipt := &Receipt{Missing: slices.Clone(s.skipped), Reweighed: s.reweighed()}
 	for stage, round := range rounds {
 		members, _ := s.Members(stage)
 		if !round.averages(members) {

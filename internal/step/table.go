@@ -14,8 +14,8 @@ type table struct {
 	seats  []*seat // by number - 1
 	// latest has each worker's last seat.
 	latest map[Worker]int
-	// These have microbatches. One is moved if any of its cells has had a second holder.
-	skipped, moved Set
+	// These have microbatches: those that all stages do without, and those whose losses a seat has held at its fence.
+	skipped, orphaned Set
 }
 
 // A stage is one row of the table.
@@ -72,7 +72,6 @@ func (t *table) seat(number int) *seat {
 }
 
 func (t *table) apply(entry uint64, r Record) {
-	isOpening := len(t.seats) == 0
 	for _, seating := range r.Seats {
 		s := &seat{Seat: Seat{seating.Worker, len(t.seats) + 1}, stage: seating.Stage}
 		if earlier := t.seat(t.latest[s.Worker]); earlier != nil {
@@ -90,9 +89,6 @@ func (t *table) apply(entry uint64, r Record) {
 	t.skip(r.Skipped)
 	for _, grant := range r.Grants {
 		t.grant(entry, t.seat(grant.Seat), grant.Cells)
-		if !isOpening {
-			t.moved.AddAll(t.microbatchesOf(grant.Cells))
-		}
 	}
 	for i := range t.stages {
 		t.charge(&t.stages[i])
@@ -109,6 +105,7 @@ func (t *table) fence(f Fence) {
 	for _, spared := range f.Spared {
 		s.note(spared)
 	}
+	t.orphaned.AddAll(t.lossesOf(s))
 	s.lost += s.owes.CountWithout(s.contributed)
 	t.release(s, without(s.owes, s.contributed))
 	for cell := range slices.Clone(s.holds).All() {

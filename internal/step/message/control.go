@@ -57,7 +57,7 @@ func FromReport(r step.Report) *pb.WorkReport {
 			Key: FromKey(a.Key), Seat: uint32(a.Seat), Granted: a.Granted, Counted: FromCells(a.Counted),
 			Contributions: each(a.Contributions, FromContribution), Yielded: FromCells(a.Yielded), LeftOut: FromCells(a.LeftOut),
 			Rejected: each(a.Rejected, fromShare), Queued: uint32(a.Queued), OnOthers: uint32(a.OnOthers), Begun: uint32(a.Begun),
-			PassedForth: uint32(a.Passed.Forth), PassedBack: uint32(a.Passed.Back), Outgoing: uint32(a.Outgoing),
+			PassedForth: uint32(a.Passed.Forth), PassedBack: uint32(a.Passed.Back), Outgoing: uint32(a.Outgoing), Reweighed: uint32(a.Reweighed),
 			Closed: a.Closed, Failed: a.Failed, Refused: FromCells(a.Refused),
 		}
 	})}
@@ -91,7 +91,7 @@ func ToReport(m *pb.WorkReport, from step.Worker, widthOf Width) step.Report {
 			Key: key, Seat: int(a.Seat), Granted: a.Granted, Counted: ToCells(a.Counted, width),
 			Contributions: each(a.Contributions, contribution), Yielded: ToCells(a.Yielded, width), LeftOut: ToCells(a.LeftOut, width),
 			Rejected: toShares(a.Rejected, width), Queued: int(a.Queued), OnOthers: int(a.OnOthers), Begun: int(a.Begun), Had: each(a.Sightings, toHad),
-			Passed: step.Flow{Forth: int(a.PassedForth), Back: int(a.PassedBack)}, Outgoing: int(a.Outgoing),
+			Passed: step.Flow{Forth: int(a.PassedForth), Back: int(a.PassedBack)}, Outgoing: int(a.Outgoing), Reweighed: int(a.Reweighed),
 			Closed: a.Closed, Failed: a.Failed, Refused: ToCells(a.Refused, width),
 		}
 	})}

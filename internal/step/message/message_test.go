@@ -51,7 +51,7 @@ func TestMessagesComeBackWhole(t *testing.T) {
 	}}}
 	report := step.Report{From: own.Worker, Version: 15, Pulse: step.Pulse{Moves: 22, IsBusy: true, IsBetween: true, Quiet: 23e6}, Steps: []step.Account{{
 		Key: key, Seat: 7, Granted: 16, Counted: cells(9), Contributions: sums, Yielded: cells(10), LeftOut: cells(11), Rejected: shares,
-		Queued: 17, OnOthers: 24, Begun: 21, Passed: step.Flow{Forth: 25, Back: 26}, Outgoing: 27, Closed: true, Failed: true, Refused: cells(12),
+		Queued: 17, OnOthers: 24, Begun: 21, Passed: step.Flow{Forth: 25, Back: 26}, Outgoing: 27, Reweighed: 28, Closed: true, Failed: true, Refused: cells(12),
 	}}}
 	route, trace := worker.Route{Key: key, From: own, To: other}, worker.Trace{Seat: 18, Draw: 19}
 	request := worker.Request{Route: route, Version: 20, Outputs: cells(13), Gradients: []worker.Wanted{{Cell: 14, Trace: trace}}}

@@ -20,6 +20,7 @@ type sheet struct {
 	running, counting int // the passes with the trainer, and those of them that will add to the sum
 	contributions     []step.Contribution
 	yielded, leftOut  step.Set
+	reweighed         step.Set // the losses that it has computed again
 	rejected          []step.Share
 	hasFailed         bool
 	refused           step.Set
@@ -139,7 +140,7 @@ func (s *sheet) account(hasRoom bool) step.Account {
 		}
 	}
 	return step.Account{
-		Queued: queued, Passed: s.passed, Begun: begun, Rejected: slices.Clip(s.rejected),
+		Queued: queued, Passed: s.passed, Begun: begun, Reweighed: s.reweighed.CountWithout(), Rejected: slices.Clip(s.rejected),
 		Key: s.Key, Seat: s.Seat.Number, Granted: s.Granted,
 		Counted: slices.Clone(s.counted), Contributions: slices.Clip(s.contributions),
 		Yielded: slices.Clone(s.yielded), LeftOut: slices.Clone(s.leftOut),

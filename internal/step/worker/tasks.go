@@ -174,6 +174,9 @@ func (s *sheet) begin(c *cell) Task {
 		task.Kind, c.phase = Backward, backwarding
 	case c.position == s.Positions()-1:
 		task.Kind, c.phase = Loss, backwarding
+		if !task.Counts {
+			s.reweighed.Add(c.number)
+		}
 	default:
 		c.leads, c.counts, c.phase = s.wouldLead(c), task.Counts, forwarding
 		s.keep(c, after, kept{})
