@@ -138,11 +138,12 @@ func (c *Core) Unstashed(now time.Time, ticket worker.Ticket, data []byte) {
 	c.settleStation()
 }
 
-// TickStation is the station's clock, which may stop once it is not busy.
+// TickStation is the station's clock, which may stop once it is not busy. A trainer that is stuck is timed though no step opens without it.
 func (c *Core) TickStation(now time.Time) (isBusy bool) {
 	c.Station.Tick(now)
 	c.settleStation()
-	return c.Station.IsBusy()
+	stuck, _ := c.Station.TrainerStuck()
+	return c.Station.IsBusy() || stuck > 0
 }
 
 // settleStation does what the station's last event calls for.

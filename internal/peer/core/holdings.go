@@ -164,6 +164,7 @@ func (h *Holdings) Attend(op string, isLast bool) (over func(now time.Time)) {
 	if op == trainer.OpStatus { // others ask for that too
 		return func(time.Time) {}
 	}
+	h.core.Station.Attend()
 	a := &h.attendance
 	a.open++
 	a.hasEnded = isLast || a.hasEnded && op == trainer.OpSave

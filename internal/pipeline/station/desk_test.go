@@ -42,6 +42,29 @@ func TestAFrozenTrainerIsFencedWithinSecondsAndWorksAgainOnceItWakes(t *testing.
 	}
 }
 
+func TestAFrozenTrainersSilenceOutlastsItsRequestsUntilItMakesAnother(t *testing.T) {
+	for name, end := range map[string]func(w *swarm, d *Sitting){
+		"it is void": func(_ *swarm, d *Sitting) { d.void(anew) },
+		"it is over": func(w *swarm, d *Sitting) { d.Rise(w.now) },
+	} {
+		w := newSwarm(t, line, 2)
+		n := w.nodes[2]
+		n.beats = true
+		w.finish()
+		w.untilCounted(n)
+		n.frozenUntil = w.now.Add(time.Hour)
+		w.run(5 * time.Second)
+		end(w, n.sitting)
+		w.run(10 * time.Second)
+		if stuck, isSilent := n.TrainerStuck(); stuck < 15*time.Second || !isSilent {
+			t.Errorf("%s, and the trainer has been stuck for %v", name, stuck)
+		}
+		if n.Attend(); n.pulse().Quiet > 0 {
+			t.Errorf("%s, and the trainer is still silent", name)
+		}
+	}
+}
+
 func TestALoneSlowTrainerIsNotFailed(t *testing.T) {
 	for _, c := range []struct {
 		beats        bool

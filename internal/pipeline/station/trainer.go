@@ -68,6 +68,9 @@ func (t *trainer) turn() {
 // Alive takes a trainer's word that it is not frozen.
 func (s *Station) Alive() { s.trainer.beats, s.trainer.quiet = true, 0 }
 
+// Attend takes any request of the trainer as a sign of life.
+func (s *Station) Attend() { s.trainer.quiet = 0 }
+
 // isTrainerBusy reports whether it has a task, or a sum to hand in. A void request ends as soon as its last tasks are answered.
 func (s *Station) isTrainerBusy() bool {
 	return len(s.trainer.tasks) > 0 || slices.ContainsFunc(s.sittings, func(d *Sitting) bool { return d.cut != nil || (d.fault != "" && !d.hasRisen) })
@@ -76,8 +79,10 @@ func (s *Station) isTrainerBusy() bool {
 // timeTrainer only measures. The leader knows whether anybody else could do the work sooner.
 func (s *Station) timeTrainer(passed time.Duration) {
 	t, isBusy := &s.trainer, s.isTrainerBusy()
+	// A request may end without a word from its trainer, which is then as frozen as before.
+	shouldBeat := t.quiet > stuckAfter || slices.ContainsFunc(s.sittings, func(d *Sitting) bool { return !d.hasRisen })
 	t.quiet, t.stuck = t.quiet+passed, t.stuck+passed
-	if !t.beats || !slices.ContainsFunc(s.sittings, func(d *Sitting) bool { return !d.hasRisen }) {
+	if !t.beats || !shouldBeat {
 		t.quiet = 0
 	}
 	if !isBusy { // chunks that cross beside a task would hide a trainer that hangs
