@@ -53,7 +53,10 @@ On real processes: 13 drawn peers (`lab draw --pipeline --seed 101`) in four sta
 
 In the last, the first peer that woke had all cells shed to it. Now none has a rate until it has been heard for a second.
 
-In the sweep, every trainer or link becomes slow at once, unannounced. Of its first 120 cases, 30 fenced a sound worker or aborted a step.
+In the sweep, every trainer or link becomes slow at once, unannounced. Of its first 120 cases, 30 fenced a sound worker or aborted a step. Now no step aborts in any of the 270, and 269 fence nobody (`-seeds 1000`, at `6f406233` and shortly before).
+
+Among 640 (`bad-evening-640`, one run each, both with an overloaded leader), the 19 hung trainers were fenced 7.6 to 8.1 s after they froze, and nobody sound with them. That is hardly sooner than before.
+The leader's ticks were 0.6 s apart, and reports waited for its lock. The clock runs only while a worker has been heard within a second, so a slow leader slows it. A peer could send its own measure of its trainer's stillness, which was not tried.
 
 ## What was tried
 
@@ -66,10 +69,13 @@ In the sweep, every trainer or link becomes slow at once, unannounced. Of its fi
 | Restart a backlog's clock when it grows | Neighbours that give up ask again, so it always grew, and an uplink that fell twentyfold held a step for 30 s |
 | Fence the silent as soon as the stage has another | When six slept at once, five were found silent 0.2 s before the sixth, which got all their cells: 26 s for a sleep of 6. The other must have been heard within 2 s |
 | One patience for the whole step | Repairs in other stages restarted it, so a stage that hung held a step for 30 to 43 s under a deadline of 4. A wedged stage now has its own |
+| Count a parcel that is half sent as half | It moved the sweep's one failure from parcels of 20 s to those of 12 |
 | Fence a swallower after 7 s | That came before the 10 s after which a worker yields the cells behind a cut, which voids nothing. It has 12 |
 
 ## What is left
 
+- With parcels of 20 s, overlap and four workers a stage, one that had handed in and still had three parcels to send was fenced. Its sum stood, but the step took 179 s, against 105 with that rule off.
+- The conductor, the step and the crew gained about 120 branches, of 3,420 with the step's subpackages. The timers that went were simple, and weighing a repair is not.
 - Three timers remain outside the core, and none judges a pace. A worker yields the cells of a neighbour that it has not heard for 10 s. A trainer that comes late is dealt nothing. And the conductor says who is silent.
 - If a first update or evaluation begins over 3 s sooner in one worker than in its fellows, that one is fenced, as nothing tells it from a hang. A fence costs its work, and no step.
 - If a whole stage falls silent amid its upload, the round drops those sums, and the first worker that is back gets all the cells.

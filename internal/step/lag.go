@@ -57,7 +57,11 @@ func (w watch) judgeUploads(stage int) {
 	if len(done) == 0 || w.cannotRepeat(0) {
 		return
 	}
-	repair := max(leastUploadLag, done.least(), done.takes(atStake, w.commonPause()))
+	least := max(leastUploadLag, done.least())
+	if s.reducing > w.deadline { // its parts may only now be needed, if it was an owner, and the round's hard end is near
+		least = besideMany
+	}
+	repair := max(least, done.takes(atStake, w.commonPause()))
 	for _, c := range late {
 		seat := s.seatOf(c.Worker)
 		seat.pace.isSumLate = seat.pace.upload.outlasts(repair, w.passed, seat.owes.CountWithout(), c.Unarrived)

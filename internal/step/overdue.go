@@ -14,12 +14,14 @@ const (
 
 // A standstill is how the oldest step as a whole is getting on.
 type standstill struct {
-	// Since any of its workers has moved; since then, while a stage has had no trainer; and since it has had more cells than ever,
-	// so that no repair restarts that.
-	still, unmanned, barren time.Duration
+	// Since any of its workers has moved, in whatever step. Since it has had more cells than ever, so that no repair restarts that.
+	// And for how much of that a stage has had no trainer.
+	still, barren, unmanned time.Duration
 	mostDone                int
-	// These bound the first and the last, and the deadline the second.
+	// These bound those three.
 	patience, longest, deadline time.Duration
+	// reducing is for how long it has had all its cells.
+	reducing time.Duration
 	// These are -1 if there is none. In a wedged stage, all trainers have stood still for a deadline, whatever other stages do.
 	unmannedStage, wedgedStage int
 	asOldest                   time.Duration
@@ -45,8 +47,11 @@ func (s *Step) age(w watch) {
 	s.longest = max(leastPatience, mostDeadlines*w.deadline, seconds(leastMicrobatches*float64(s.Positions())*lowerMedian(microbatchesS)))
 	s.patience = min(max(leastPatience, w.deadline, seconds(leastMicrobatches*slowestS)), s.longest)
 	s.still, s.unmanned, s.barren = s.still+w.passed, s.unmanned+w.passed, s.barren+w.passed
+	if s.phase == Reducing {
+		s.reducing += w.passed
+	}
 	if done > s.mostDone || s.phase != Computing {
-		s.mostDone, s.barren, hasMoved = max(s.mostDone, done), 0, true
+		s.mostDone, s.barren, s.unmanned, hasMoved = max(s.mostDone, done), 0, 0, true
 	}
 	s.unmannedStage, s.wedgedStage = -1, -1
 	for stage, candidates := range w.rosters[0] {
@@ -63,7 +68,7 @@ func (s *Step) age(w watch) {
 	if hasMoved {
 		s.still = 0
 	}
-	if hasMoved || s.unmannedStage < 0 {
+	if s.unmannedStage < 0 {
 		s.unmanned = 0
 	}
 	s.findSwallower(w)

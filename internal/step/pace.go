@@ -235,7 +235,7 @@ func (w watch) judge(i, stage int, commonPause time.Duration, isJudged map[Worke
 		case i == 0 && seat == s.swallower && seat.trickles(w.passed, sound.without(seat)) && seat.pace.lag.time > swallowsFor:
 			w.fence(i, seat)
 			s.swallowers++
-		case i == 0 && seat != s.swallower && seat.trickles(w.passed, done.without(seat)):
+		case i == 0 && seat != s.swallower && seat.trickles(w.passed, done):
 			w.fence(i, seat)
 		}
 	}

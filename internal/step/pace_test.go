@@ -199,3 +199,36 @@ func TestAStageThatSleepsAndWakesOneByOneLosesNothing(t *testing.T) {
 		t.Errorf("one is silent beside one that is heard, and it proposes %+v", h.Proposal())
 	}
 }
+
+func TestASumThatIsFoundLateOnlyAtTheDeadlineHasLessTime(t *testing.T) {
+	for after, want := range map[int]int{1: 8, 61: 4} {
+		b := newBench(t, 1)
+		b.rates[1] = 100
+		accounts := make([]Account, 4)
+		for peer := range uint64(4) {
+			accounts[peer].Contributions = []Contribution{b.sum(peer, 1, b.assignment(peer).Owes, 1)}
+		}
+		got := b.untilFenced(100, func(second int) {
+			for peer, account := range accounts {
+				b.beat(uint64(peer), Pulse{Moves: 1}, account)
+			}
+			if second > after {
+				b.unarrived = map[uint64]int{0: 10}
+			}
+		})
+		if got-after != want {
+			t.Errorf("found late after %d s, it is fenced after %d", after, got)
+		}
+	}
+}
+
+func TestWorkOnALaterStepGainsAStageWithoutTrainersNoTime(t *testing.T) {
+	b := newBench(t, 2)
+	b.tick()
+	b.rates[0], b.rates[1] = 0, 0
+	for second := 0; len(b.ended) == 0 && second < 62; second++ {
+		b.beat(2, Pulse{Moves: uint64(1 + second)}, Account{})
+		b.tick()
+	}
+	b.wantAbort(NoWorker, "1m0s")
+}

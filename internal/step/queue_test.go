@@ -17,6 +17,7 @@ type bench struct {
 	now                  time.Time
 	rates                map[uint64]float64
 	uploadsS             map[uint64]float64
+	unarrived            map[uint64]int
 	rounds               [2]Round
 	ledger               []Entry
 	ended                []*Step
@@ -47,7 +48,7 @@ func (b *bench) Roster(Key) [][]Candidate {
 	for peer := range uint64(6) {
 		if rate, isThere := b.rates[peer]; isThere {
 			waits, stage := b.isTooLate && peer < 2, min(1, peer/2)
-			roster[stage] = append(roster[stage], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve, IsExcused: waits, OnlyWaits: waits, UploadS: b.uploadsS[peer]})
+			roster[stage] = append(roster[stage], Candidate{Worker: Worker{Peer: peer}, Rate: rate, IsReserve: peer+1 == b.reserve, IsExcused: waits, OnlyWaits: waits, UploadS: b.uploadsS[peer], Unarrived: b.unarrived[peer]})
 		}
 	}
 	return roster
