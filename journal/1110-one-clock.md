@@ -14,7 +14,7 @@ The count rises with every pass and each chunk of a hand-in. While the trainer h
 | --- | --- |
 | It has stood still for longer than others of its stage would need for the cells of all who stand still | For 7 s beside one other, and 3 s beside six or more. A trainer that has stopped saying `alive` has 3 s |
 | Its backlog would take over twice as long, at its pace, as those who are done would need for all its cells | It has already cost them that long |
-| Its sum would take over twice as long to arrive as the others need to make and send it again | It has already cost them that long, and 5 s |
+| Its sum would take over twice as long to arrive as the others need to make and send it again | It has already cost them that long, and 5 to 7 s, or 3 once the round is past its deadline |
 | It has stood still for 0.6 deadlines | Another is there, though nothing shows that it is quicker |
 | Its peer is silent | Another is heard |
 
@@ -70,6 +70,7 @@ The leader's ticks were 0.6 s apart, and reports waited for its lock. The clock 
 | Fence the silent as soon as the stage has another | When six slept at once, five were found silent 0.2 s before the sixth, which got all their cells: 26 s for a sleep of 6. The other must have been heard within 2 s |
 | One patience for the whole step | Repairs in other stages restarted it, so a stage that hung held a step for 30 to 43 s under a deadline of 4. A wedged stage now has its own |
 | Count a parcel that is half sent as half | It moved the sweep's one failure from parcels of 20 s to those of 12 |
+| Restart the wait for a stage without trainers at any move | With three open steps, work on the later ones held the oldest for 40 s under a deadline of 4 |
 | Fence a swallower after 7 s | That came before the 10 s after which a worker yields the cells behind a cut, which voids nothing. It has 12 |
 
 ## What is left
@@ -80,4 +81,5 @@ The leader's ticks were 0.6 s apart, and reports waited for its lock. The clock 
 - If a first update or evaluation begins over 3 s sooner in one worker than in its fellows, that one is fenced, as nothing tells it from a hang. A fence costs its work, and no step.
 - If a whole stage falls silent amid its upload, the round drops those sums, and the first worker that is back gets all the cells.
 - A stage whose last worker has really died now waits until a plan brings another, or for the deadline, where it aborted after 3 s.
+- A trainer that freezes between two requests looks like one that evaluates, and is started again only after 30 minutes.
 - A script that cannot repeat a pass makes every fence cost all stages' work, so beside one, a worker has 0.6 deadlines.

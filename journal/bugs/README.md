@@ -17,7 +17,6 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [The probe cannot judge some models](the-probe-cannot-judge-some-models.md)
 - [Padding that a module derives from its tokens has an honest kernel outvoted](derived-padding-outvotes-an-honest-kernel.md)
 - [In a pipeline that 0.3.0 began, aborts still use samples up](an-older-pipeline-uses-its-data-up.md)
-- [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [Without microbatches, a plan can take a stage's last live trainer](a-plan-takes-a-stages-last-live-trainer.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
@@ -712,6 +711,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A trainer that froze amid microbatches was never started again](a-frozen-trainers-timer-never-starts.md)
+- [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [A lone coordinator whose syncs took 2 s committed nothing](a-slow-ledger-disk-commits-nothing.md)
 - [A leader whose first tick took over 12 s restarted for ever](a-slow-leader-restarts-for-ever.md)
 - [With overlap, a frozen trainer held a step for a whole deadline](a-frozen-trainer-stalls-a-repair.md)
@@ -876,6 +877,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A slow trainer or link was taken for a dead one](a-slow-trainer-is-taken-for-a-dead-one.md)
 - [`wait_for` counted a peer that had left](a-peer-that-has-left-passes-for-company.md)
 - [No sandboxed volunteer could install below a `pyproject.toml`](a-pyproject-above-a-volunteer-stops-its-install.md)
 - [A gradient for another output misled a machine of several GPUs](other-output-misleads-a-machine-of-several-gpus.md)

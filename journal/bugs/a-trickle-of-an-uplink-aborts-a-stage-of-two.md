@@ -14,5 +14,6 @@ The round waits for its disk until the hard end, and aborts as "on 1 disks, and 
 **What is left.** Later storms had one abort in 22 falls: `pipeline` 83002 at step 59. The trickler was let in again and made the only owner, as the sound peer's own link had just been slow, and seems to have been believed so still.
 The archive's copy then came too late, and the abort's text blamed the archive. That case has no test.
 [Two more causes have rules, and four have none](../908-a-stage-of-two.md#a-collapsed-uplink).
+With [one clock](../1110-one-clock.md), one of five falls aborted a step, and none of nine once a late sum had only 3 s after the deadline. A trickler that is its stage's only owner still keeps its slices until the deadline, in step after step, so three steps took 14 to 67 s under a deadline of 10.
 
 **Test.** `TestADiskBehindATrickleIsAwaitedOnlyUntilTheDeadline`, `TestOnlyAMemberThatHasHadAResultDisputesIt` and `TestAnOnlyOwnerThatSendsNoResultsMakesWayForAGuestAtTheDeadline`.
