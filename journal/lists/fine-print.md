@@ -81,7 +81,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - Such a one whose weight times squared norm is over 625 times the stage's median: 25 times the size, at equal weights. Or one that points against the rest, after an alarm or far beyond chance. Or one whose peer has understated its norm.: It is left out as **wild**.: 3 to 10 in a row
 - An absurd norm or weight, unless most of the stage has one: It is left out.: 3 to 10 in a row
 - Over 20 times the peer's usual weight, with a norm too large for that: It counts.: 3 in a row
-- In a pipeline, a weight that makes the stages' totals differ: The step aborts.: 3 in a row
+- In a pipeline, a weight that makes the stages' totals differ, by over three times the mean for each microbatch whose loss was computed again: The step aborts.: 3 in a row
 - Activations of over 5 times the usual size, by the word of two neighbours on one side: Those of over 25 times are refused, or of over 5 once the stage has such an alarm.: 3 in a row
 - False averages of the slices that it aggregates: Other peers compute them again.: 3 in a row
 - The limits are wider in a run's first steps, and where honest sizes are far apart. A light member's norm may be larger by the root of the weights' ratio.
@@ -315,7 +315,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - A worker hands in a **contribution**: the sum of some cells. Its peer folds a further one into the first, and sends the two as one in a new attempt. A peer with none is a member of weight 0.
 - A worker that restarts, is refused, or is so silent, still or slow [that a repair is quicker](../1110-one-clock.md), is **fenced** in the ledger, which voids whatever of its sum has not arrived. Others of its stage then compute its cells,
   from their neighbours' kept copies, or by a whole trip if the model draws at random. A worker that slows down, says goodbye, or is 2 s and a quarter of a step later than most, gives its remaining cells up.
-  Where silences have nearly all been deaths, 1.1 s of one is enough for a fence. A second fault benches it for 2 steps, and further ones for up to 16. One with 40% of its stage's rate is benched from its fourth. A new leader reads all this from the ledger.
+  Where over 60% of silences have been deaths, 1.1 s of one is enough for a fence, for up to a twelfth of a stage at once. A second fault benches it for 2 steps, and further ones for up to 16. One with 40% of its stage's rate is benched from its fourth. A new leader reads all this from the ledger.
 - `no worker`: A stage has no trainer for *D*, or only hung ones, or nobody left for a cell who has not failed thrice. After two in a row, the next waits 1 s, and twice as long each time, up to *D*/2.
 - `mismatch`, `tainted`: The stages' weights differ, or a worker has computed on another state, as no other could check it in time. It sits out two steps, or twice as many each time.
 - With **overlap**, step *n* is computed on the state after *n* - 2, at each trainer's guess of the update between. An edition's first step and the step after an abort are not. A trainer that has only the state after *n* - 1, as a joiner does, computes on that.
