@@ -380,6 +380,8 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [One clock for a worker](1110-one-clock.md)
 - [Each source skips what was tried of it](1170-each-source-skips-its-own.md)
 - [A witness that comes after the run has gone on](1171-late-witnesses.md)
+- [Calling a round off](1130-calling-a-round-off.md)
+- [What a repair waits for](1131-what-a-repair-waits-for.md)
 - [A third open step](1140-a-third-open-step.md)
 - [A cheaper tick](1141-a-cheaper-tick.md)
 - [From a step's last hand-in to the next first pass](1150-the-end-of-a-step.md)

@@ -577,6 +577,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: security
 
+- [A hand-in's padded list of cells reached schedules and receipts](a-padded-list-of-cells-reaches-the-receipt.md)
 - [An old disk revived a withdrawn invite](an-old-disk-revives-a-withdrawn-invite.md)
 - [The public page showed addresses within names](the-public-page-shows-addresses-within-names.md)
 - [`recover` and `--force` revived a spent invite](recover-revives-a-spent-invite.md)
@@ -877,6 +878,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A death in the upload aborted a long step](a-death-in-the-upload-aborts-a-long-step.md)
+- [A model that draws its mask lost the step to any repair](a-random-mask-aborts-a-repaired-step.md)
+- [A busy trainer without a state was a member of steps whose results it could not get](a-busy-member-is-told-gone.md)
 - [A slow trainer or link was taken for a dead one](a-slow-trainer-is-taken-for-a-dead-one.md)
 - [`wait_for` counted a peer that had left](a-peer-that-has-left-passes-for-company.md)
 - [No sandboxed volunteer could install below a `pyproject.toml`](a-pyproject-above-a-volunteer-stops-its-install.md)
