@@ -74,3 +74,11 @@ Muon's +6% with each update twice is noise: on the other held-out text the two d
 - A spoilt sum that is thrown away takes the later step's work with it, whose guess may rest on it.
 - Neither the recipe nor a state has the depth. On a state that 0.3.0 saved, the guess for two steps has 0.3.0's bits, with AdamW, Muon and SGD.
 - With short vectors, both gradients are shortened with the same residual and bases. What that learns was not measured, and the differential check does not follow it.
+
+## The checks
+
+The overlap tests run at both depths, and the differential check tries every pair of partial sums for a third step's guess. Both fail if the older update is taken 1.1 times.
+
+That check first failed under sleeps and freezes, by 5e-4. Both logs show a replica that was fenced in one step and kept its seat two steps on, at a guess from the sum that it had lost. That sum is a true gradient, so with three open steps the check now tries a replica's lost sums too. Both faults passed then, in one run each.
+
+On starved cores, the first differential test of a process failed in two runs of six. In the one log that was kept, starting the scripts had taken the check's whole patience, before step 1.
