@@ -11,12 +11,29 @@ import (
 // So one that falls behind its stage with a backlog is believed only as far as it shows. See journal/1121-who-ends-first.md.
 const (
 	// A worker is timed over at least so long, and so many parcels. To be silent is not to be slow, so that ends the timing.
-	timedOver, timedParcels, longestTimedSilence = 1200 * time.Millisecond, 3, 2 * time.Second
-	// It must be behind the others by so long or by this share of its cells, and this many times slower than was believed.
-	behindS, behindShare, slowerBy = 0.5, 0.25, 1.3
+	timedOver, timedParcels, longestTimedSilence = 2 * time.Second, 3, 2 * time.Second
+	// It must be behind the others of its stage, by a time or by this share of its cells, unless those are done.
+	behindShare = 0.25
+	// If this share of a stage have limits, the fault is not its own.
+	mostLimited = 0.25
 	// A limit doubles in this time. That is twice as long whenever the worker proves slow again, and half as long after each calm.
 	firstDoubling, lastDoubling, calm = 4 * time.Second, 64 * time.Second, time.Minute
 )
+
+// A proof is what shows that a worker is slow: it is so many times slower than its fellows are, by their words, for so long, and so far behind.
+type proof struct {
+	times   float64
+	lasts   time.Duration
+	behindS float64
+}
+
+// A full line varies twofold from one second to the next, and to move cells for that only fills it more. So the first limit takes much.
+var (
+	firstProofs = []proof{{5, timedOver, 0.5}, {2.5, longestProof, 1.5}}
+	laterProofs = []proof{{1.3, timedOver, 0.5}}
+)
+
+const longestProof = 2500 * time.Millisecond
 
 // beliefs are by worker. The next leader finds them anew.
 type beliefs struct {
@@ -29,6 +46,8 @@ type belief struct {
 	// limit is what it has shown at limitedAt, or 0.
 	limit               float64
 	limitedAt, doubling time.Duration
+	// isHiccup says that it has only stood still, and for the first time. That limit ends with its backlog.
+	isHiccup bool
 
 	heardAt time.Duration
 	wasBusy bool
@@ -41,6 +60,8 @@ type belief struct {
 type output struct {
 	passed, timed Flow
 	outgoing      int
+	// isLimited says that its worker has had a limit in the step.
+	isLimited bool
 	// promised is the cells that its worker's word makes of the time for which it has had a backlog.
 	promised float64
 	// These are its latest passes, and that time among them.
@@ -114,10 +135,14 @@ func (l *beliefs) hear(worker Worker, open []*Step) {
 	for _, s := range slices.Backward(open) {
 		if seat := s.seatOf(worker); seat != nil {
 			more := seat.untimed()
+			seat.isLimited = seat.isLimited || b.limit > 0
 			if b.passed = (Flow{b.passed.Forth + more.Forth, b.passed.Back + more.Back}); seat.isBusy() {
 				in, at = s, seat
 			}
 		}
+	}
+	if b.isHiccup && at == nil {
+		b.limit, b.isHiccup = 0, false
 	}
 	since, wasBusyThroughout := l.now-b.heardAt, b.wasBusy && at != nil
 	b.heardAt, b.wasBusy, b.lasted = l.now, at != nil, b.lasted+since
@@ -128,29 +153,51 @@ func (l *beliefs) hear(worker Worker, open []*Step) {
 		b.busy, at.busyS, at.promised = b.busy+since, at.busyS+since.Seconds(), at.promised+b.word*since.Seconds()
 	}
 	if b.lasted >= timedOver {
-		b.revise(l.now, in, at)
+		l.revise(b, in, at)
 	}
 }
 
 func (b *belief) timeAnew() { b.lasted, b.busy, b.passed = 0, 0, Flow{} }
 
 // revise lowers the limit of a worker that has been busy throughout, or raises that of one which has done better.
-func (b *belief) revise(now time.Duration, in *Step, at *seat) {
+func (l *beliefs) revise(b *belief, in *Step, at *seat) {
 	const mostRise = 4
-	count := b.passed.most()
+	now, count := l.now, b.passed.most()
 	// Half a parcel stands for the one under way.
 	shown, rate := (float64(count)+0.5)/max(b.busy, b.lasted/mostRise).Seconds(), b.rate(now)
+	proofs := firstProofs
+	if b.limit > 0 {
+		proofs = laterProofs
+	}
 	switch {
-	case at != nil && b.busy == b.lasted && slowerBy*shown < rate:
-		if isBehind, kept := in.compare(at, rate); isBehind && slowerBy*shown < kept*rate && kept*rate*b.busy.Seconds() > float64(count+timedParcels) {
+	case at != nil && b.busy == b.lasted && proofs[len(proofs)-1].times*shown < rate:
+		lag, kept, areDone := in.compare(at)
+		holds := func(p proof) bool {
+			isBehind := areDone || lag > min(p.behindS*rate, behindShare*float64(at.owes.CountWithout()))
+			return isBehind && p.times*shown < kept*rate && b.lasted >= p.lasts
+		}
+		isShort := kept*rate*b.busy.Seconds() > float64(count+timedParcels)
+		if isShort && slices.ContainsFunc(proofs, holds) && (b.limit > 0 || !l.areManyLimited(in, at.stage)) {
 			b.lower(now, shown/kept)
+			b.isHiccup = count == 0 && b.doubling == firstDoubling
 		}
 	case b.limit > 0 && count >= timedParcels && shown > rate:
 		b.limit, b.limitedAt = shown, now
 	}
-	if count >= timedParcels || b.busy < b.lasted {
+	if b.busy < b.lasted || (count >= timedParcels && (b.limit > 0 || b.lasted >= longestProof)) {
 		b.timeAnew()
 	}
+}
+
+func (l *beliefs) areManyLimited(s *Step, stage int) bool {
+	limited := 0
+	for _, number := range s.stages[stage].seats {
+		if b := l.of[s.seat(number).Worker]; b != nil && b.limit > 0 {
+			limited++
+		}
+	}
+	// One may be the neighbour of the slow one, whose parcels it holds.
+	return limited > 1 && float64(limited) >= mostLimited*float64(len(s.stages[stage].seats))
 }
 
 func (b *belief) lower(now time.Duration, limit float64) {
@@ -160,9 +207,9 @@ func (b *belief) lower(now time.Duration, limit float64) {
 	b.limit, b.limitedAt = limit, now
 }
 
-// compare says whether a seat is behind the others of its stage. All may be slower than they believe, so it also says how much
-// of their word those have kept. Half counts as all, as they may have waited for their links and their trainers in turn.
-func (s *Step) compare(own *seat, rate float64) (isBehind bool, kept float64) {
+// compare says by how many cells a seat is behind the others of its stage. All may be slower than they believe, so it also says
+// how much of their word those have kept.
+func (s *Step) compare(own *seat) (lag, kept float64, areDone bool) {
 	var owed, back, passed, promised float64
 	for _, number := range s.stages[own.stage].seats {
 		if other := s.seat(number); other != own && !other.isFenced() {
@@ -171,10 +218,9 @@ func (s *Step) compare(own *seat, rate float64) (isBehind bool, kept float64) {
 			passed, promised = passed+float64(other.passed.most()), promised+other.promised
 		}
 	}
-	cells := float64(own.owes.CountWithout())
-	due := cells
+	due := float64(own.owes.CountWithout())
 	if owed > 0 {
 		due *= back / owed
 	}
-	return due-float64(own.counted.CountWithout()-own.trapped()) > min(behindS*rate, behindShare*cells), min(1, 2*(passed+1)/(promised+1))
+	return due - float64(own.counted.CountWithout()-own.trapped()), min(1, (passed+1)/(promised+1)), owed > 0 && back == owed
 }

@@ -8,7 +8,7 @@ import (
 // Cells go to whoever would finish them first, as often as that pays. See journal/1121-who-ends-first.md.
 const (
 	// A seat sheds if it would end later than all could by the time of the move, and by this share, as rates are rough.
-	lateByShare = 0.3
+	lateByShare = 0.5
 	// A move takes this long, and as long as the quickest worker takes for so many cells.
 	entryS, movedParcels = 0.8, 3
 )
@@ -76,7 +76,7 @@ func (s *Step) outlook(stage int, candidates []Candidate, takers []taker) outloo
 }
 
 // sheds says by how many cells each seat that is slow, or has stopped, is behind the others of its stage.
-// One that has no more than its share, and only waits for others, sheds nothing. Nor does one that a slower stage hides.
+// One that has no more than its share is late only for having waited, and sheds nothing. Nor does one that a slower stage hides.
 func (s *Step) sheds(roster [][]Candidate, now time.Duration) map[*seat]int {
 	sheds := map[*seat]int{}
 	var outlooks []outlook
@@ -96,10 +96,8 @@ func (s *Step) sheds(roster [][]Candidate, now time.Duration) map[*seat]int {
 	for _, o := range outlooks {
 		for _, l := range o.loads {
 			seat, isOver := l.seat, func(cells int, fairS float64) bool { return float64(cells)/l.rate > (1+o.leeway)*fairS+o.moveS }
-			if !isOver(l.left, endS) || seat.rests(now, float64(l.left)/l.rate-endS) {
-				continue
-			}
-			if seat.isBusy() || isOver(seat.owes.CountWithout(), shareS) {
+			hasTooMany := isOver(seat.owes.CountWithout(), shareS) || (seat.isLimited && seat.isBusy())
+			if hasTooMany && isOver(l.left, endS) && !seat.rests(now, float64(l.left)/l.rate-endS) {
 				sheds[seat], seat.rest = l.left-int(o.endS*l.rate), max(seconds(o.moveS), 2*seat.rest)
 				seat.restsUntil = now + seat.rest
 			}

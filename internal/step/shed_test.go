@@ -90,13 +90,13 @@ func TestAWorkerIsBelievedAsFarAsItShows(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, 1)
-			for second := range 4 {
+			for second := range 5 {
 				b.say(0, c.own(second))
 				b.say(1, c.fellow(second))
 				b.tick()
 			}
 			if shed := b.assignment(0).Shed.CountWithout(); (shed > 30) != c.sheds || (shed > 0) != c.sheds {
-				t.Errorf("after 3 s it is to shed %d cells", shed)
+				t.Errorf("after 4 s it is to shed %d cells", shed)
 			}
 		})
 	}

@@ -75,3 +75,25 @@ func TestAFastWorkersHiccupCostsLittleMoreThanItLasts(t *testing.T) {
 		}
 	}
 }
+
+// Their lines are the bottleneck, and each carries between a third and all of its rate, anew every few seconds.
+const full = `
+name: rough
+network: {sites: [here], rtt_ms: [[40]]}
+coordinators: [here]
+peers: [{name: peer, count: 48, site: here, up_mbit: 50, down_mbit: 50, compute: 4}]
+work: {stages: 4, vector_mb: 20, values: gradients, noise: 0.05, overlap: true, deadline_s: 60, rounds: 10,
+  microbatches: 1500, microbatch_tokens: 2048, activation_values: 419328, compute_s: 0.05}
+`
+
+func TestFullLinesThatAreAllRoughMoveFewCells(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(full), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := run(t, Setup{Scenario: s, Depth: 2, Roughness: 0.67})
+	if t.Log(r); float64(r.Moved) > 0.02*r.Cells {
+		t.Error("over 2% of the cells have moved")
+	}
+}

@@ -22,6 +22,9 @@ type line struct {
 	upload  *upload
 	readyAt map[*node]float64 // by the path's cap
 
+	// share is what parcels have of it just now.
+	share float64
+
 	isSending          bool
 	owedS              float64 // to the upload
 	wakeAt, downFreeAt float64
@@ -36,6 +39,14 @@ type upload struct {
 	key            step.Key
 	contributions  []step.Contribution
 	bytes, readyAt float64
+}
+
+// roughen draws a line's share anew, every 1 to 4 s.
+func (n *node) roughen() {
+	if n.share = 1; n.w.Roughness > 0 && !n.isDead {
+		n.share -= n.w.Roughness * n.w.chance.Float64()
+		n.w.after(1+3*n.w.chance.Float64(), n.roughen)
+	}
 }
 
 // oneWayS has a detour for two peers behind NAT.
@@ -59,10 +70,20 @@ func (n *node) post() {
 		if i > 0 && p.Repeats(n.outbox[i-1].Parcel) {
 			n.outbox[i-1].Parcel = p
 		} else {
-			n.outbox = slices.Insert(n.outbox, i, posted{p, n.w.byID[p.To.Worker]})
+			n.outbox = slices.Insert(n.outbox, i, posted{p, n.meet(p.To.Worker)})
 		}
 	}
 	n.pump()
+}
+
+// meet has a new neighbour on rough lines wait for its connection and its grant.
+func (n *node) meet(id step.Worker) *node {
+	const meetingS, keptS = 1.5, 20
+	w, to := n.w, n.w.byID[id]
+	if w.Roughness > 0 && n.readyAt[to] < w.now-keptS {
+		n.readyAt[to] = w.now + meetingS
+	}
+	return to
 }
 
 func (n *node) beginUpload(key step.Key, c step.Contribution) {
@@ -135,14 +156,14 @@ func (n *node) sendParcel(i int) {
 	w, p := n.w, n.outbox[i]
 	n.outbox = slices.Delete(n.outbox, i, i+1)
 	bytes, to := w.parcelBytes(p.IsGradient), p.to
-	tookS, pathS := bytes/n.up, 0.0
+	tookS, pathS := bytes/n.up/n.share, 0.0
 	if caps := w.Network.PathMbit; caps != nil && caps[n.site][to.site] > 0 {
-		pathS = bytes / bytesOf(caps[n.site][to.site])
+		pathS = bytes / bytesOf(caps[n.site][to.site]) / to.share
 	}
 	if n.upload != nil {
 		n.owedS += tookS
 	}
-	n.readyAt[to], to.downFreeAt = w.now+pathS, max(w.now, to.downFreeAt)+bytes/to.down
+	n.readyAt[to], to.downFreeAt = w.now+pathS, max(w.now, to.downFreeAt)+bytes/to.down/to.share
 	lateS := max(0, pathS-tookS, to.downFreeAt-w.now-tookS)
 	n.occupy(tookS, func() {
 		if !n.isComputing {

@@ -39,6 +39,7 @@ func (w *world) start(slot int, m machine) *node {
 	n.core, n.readyAt = worker.New(n.id, worker.Config{KeptBytes: math.MaxInt32}), map[*node]float64{}
 	n.work, n.state = n.word(), w.applied
 	w.byID[n.id] = n
+	n.roughen()
 	w.every(reportS, func() bool {
 		if n.isRunning() {
 			n.report()

@@ -21,6 +21,7 @@ var (
 	leastUp   = flag.Float64("least-up", 0, "slower uplinks rest, in Mbit/s")
 	misjudged = flag.Float64("misjudged", 0.05, "the share by which a trainer's speed may be misjudged")
 	dips      = flag.Float64("dips", 0, "per cent of the uplinks that fall in a minute, unannounced")
+	rough     = flag.Float64("rough", 0, "the most of a line that parcels may lack for some seconds, as a share")
 	traces    = flag.Bool("events", false, "print the faults, repairs and steps")
 )
 
@@ -43,7 +44,7 @@ func TestScenario(t *testing.T) {
 			if *noFaults {
 				s.Faults = nil
 			}
-			t.Log(run(t, Setup{Scenario: s, Depth: cmp.Or(*depth, depthOf(s)), LeastUpMbit: *leastUp, Misjudged: *misjudged, DipsPercent: *dips}))
+			t.Log(run(t, Setup{Scenario: s, Depth: cmp.Or(*depth, depthOf(s)), LeastUpMbit: *leastUp, Misjudged: *misjudged, DipsPercent: *dips, Roughness: *rough}))
 		})
 	}
 }

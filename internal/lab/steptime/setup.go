@@ -39,6 +39,8 @@ type Setup struct {
 	Misjudged float64
 	// DipsPercent of the uplinks fall in each minute, unknown to their peers, as when they serve a fetch or a household uploads.
 	DipsPercent float64
+	// Roughness is the most of a line, or of a path, that parcels may lack for some seconds, as a share. Rounds, grants and losses take it.
+	Roughness float64
 	// IsNeverEstimated keeps the scenario's throttles and slowdowns from their peers too.
 	IsNeverEstimated bool
 }
