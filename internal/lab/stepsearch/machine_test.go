@@ -12,6 +12,9 @@ import (
 // tell their states apart, and cannot overlook a field that is added to them.
 type digest [2]uint64
 
+// timings are left out. They only time a worker, for which no time passes here, and would tell many equal states apart.
+var timings = []string{"step.Flow", "step.output", "step.beliefs"}
+
 type hasher struct {
 	digest
 	seen map[uintptr]uint64
@@ -40,6 +43,9 @@ func (p *hasher) walk(v reflect.Value) {
 	case reflect.String:
 		p.walk(reflect.ValueOf([]byte(v.String())))
 	case reflect.Struct:
+		if slices.Contains(timings, v.Type().String()) {
+			return
+		}
 		for i := range v.NumField() {
 			p.walk(v.Field(i))
 		}
