@@ -209,7 +209,12 @@ func (s *siege) play(key *identity.Credentials, amend func(*pb.Report, *pb.Sched
 		}
 	})
 	running.Go(func() {
+		var served *control.Asker
 		for number := uint64(1); ctx.Err() == nil; number++ {
+			if asker := lines.News().CopyWanted; asker != served {
+				served = asker
+				p.confirmCopy(ctx)
+			}
 			m := schedule.Load()
 			report := &pb.Report{Life: 1, Number: number, Hello: &pb.Hello{}, Epoch: m.GetEpoch(), Serial: m.GetSerial(), Plan: m.GetPlan(), Stage: m.GetStage(), Step: m.GetStep()}
 			amend(report, m)
@@ -218,6 +223,13 @@ func (s *siege) play(key *identity.Credentials, amend func(*pb.Report, *pb.Sched
 		}
 	})
 	return p
+}
+
+// confirmCopy says that it has the ledger's records, as a command waits for that. It is asked again if this fails.
+func (p *puppet) confirmCopy(ctx context.Context) {
+	if reply, err := p.Copy(ctx, &pb.CopyRequest{}); err == nil {
+		_, _ = p.Copy(ctx, &pb.CopyRequest{Seal: reply.GetInventory().GetSeal()})
+	}
 }
 
 func (p *puppet) await(t *testing.T, what string, holds func(*pb.Order) bool) (order *pb.Order) {
