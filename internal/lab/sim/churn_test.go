@@ -63,6 +63,9 @@ var plantedRepairBugs = map[Promise][]plantedBug{
 		}},
 	},
 	commits: {
+		{"a heartbeat is not heard", []edit{
+			{inStation + "trainer.go", "s.trainer.beats, s.trainer.quiet = true, 0", "s.trainer.beats = true"},
+		}},
 		{"a dead worker's microbatches are not dealt again", []edit{
 			{"../step/repair.go", "vacant.AddAll(seat.holds)\n", "return r, abortf(NoWorker, stage, \"a worker has died\")\n"},
 		}},
@@ -70,9 +73,6 @@ var plantedRepairBugs = map[Promise][]plantedBug{
 	nobodyLeft: {
 		{"the round takes no second hand-in", []edit{
 			{inConductor + "contributions.go", "(is[0].Seat == was[0].Seat && len(is) > len(was))", "false"},
-		}},
-		{"a heartbeat is not heard", []edit{
-			{inStation + "trainer.go", "s.trainer.beats, s.trainer.quiet = true, 0", "s.trainer.beats = true"},
 		}},
 	},
 }
