@@ -382,6 +382,8 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A witness that comes after the run has gone on](1171-late-witnesses.md)
 - [Calling a round off](1130-calling-a-round-off.md)
 - [What a repair waits for](1131-what-a-repair-waits-for.md)
+- [Timing the step at 640](1120-timing-the-step.md)
+- [Cells go to whoever ends them first](1121-who-ends-first.md)
 - [A third open step](1140-a-third-open-step.md)
 - [A cheaper tick](1141-a-cheaper-tick.md)
 - [From a step's last hand-in to the next first pass](1150-the-end-of-a-step.md)

@@ -712,6 +712,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: hangs
 
+- [A large batch silenced the workers](a-large-batch-silences-the-workers.md)
+- [After a hiccup, a fast worker idled beside slow ones](a-hiccup-idles-the-fast-worker.md)
 - [A trainer that froze amid microbatches was never started again](a-frozen-trainers-timer-never-starts.md)
 - [A stage whose trainers all hang holds a step up](a-stage-of-hung-trainers-holds-a-step-up.md)
 - [A lone coordinator whose syncs took 2 s committed nothing](a-slow-ledger-disk-commits-nothing.md)
@@ -878,6 +880,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A relay's own parcels starved](a-relays-own-parcels-starve.md)
+- [Workers on full lines traded their cells](full-lines-trade-their-cells.md)
 - [A death in the upload aborted a long step](a-death-in-the-upload-aborts-a-long-step.md)
 - [A model that draws its mask lost the step to any repair](a-random-mask-aborts-a-repaired-step.md)
 - [A busy trainer without a state was a member of steps whose results it could not get](a-busy-member-is-told-gone.md)

@@ -314,8 +314,8 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - A retry changes few of a coded result's bits, so only those travel again.
 - A worker hands in a **contribution**: the sum of some cells. Its peer folds a further one into the first, and sends the two as one in a new attempt. A peer with none is a member of weight 0.
 - A worker that restarts, is refused, or is so silent, still or slow [that a repair is quicker](../1110-one-clock.md), is **fenced** in the ledger, which voids whatever of its sum has not arrived. Others of its stage then compute its cells,
-  from their neighbours' kept copies, or by a whole trip if the model draws at random. A worker that slows down, says goodbye, or is 2 s and a quarter of a step later than most, gives its remaining cells up.
-  Where over 60% of silences have been deaths, 1.1 s of one is enough for a fence, for up to a twelfth of a stage at once. A second fault benches it for 2 steps, and further ones for up to 16. One with 40% of its stage's rate is benched from its fourth. A new leader reads all this from the ledger.
+  from their neighbours' kept copies, or by a whole trip if the model draws at random. A worker that would end 50% later than its stage could, by its word or by the rate that it shows with a backlog, gives cells up. One that says goodbye, or is 2 s and a quarter of a step later than most, gives its remaining cells up.
+  Where over 60% of silences have been deaths, 1.1 s of one is enough for a fence, for up to a twelfth of a stage at once. A second fault benches it for 2 steps, and further ones for up to 16. One with 40% of its stage's rate is benched from its fourth. A benched one still works if that halves the step and gains it 15 s. A new leader reads all this from the ledger.
 - `no worker`: A stage has no trainer for *D*, or only hung ones, or nobody left for a cell who has not failed thrice. After two in a row, the next waits 1 s, and twice as long each time, up to *D*/2.
 - `mismatch`, `tainted`: The stages' weights differ, or a worker has computed on another state, as no other could check it in time. It sits out two steps, or twice as many each time.
 - With **overlap**, step *n* is computed on the state after *n* - 2, at each trainer's guess of the update between. An edition's first step and the step after an abort are not. A trainer that has only the state after *n* - 1, as a joiner does, computes on that.
