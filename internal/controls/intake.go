@@ -84,7 +84,7 @@ func IntakeAfter(run *pb.Settings, before *pb.Intake, r *pb.Receipt, kept *pb.In
 		}
 	case !byPlace:
 		t.Skipped += size
-	case r.Rollback() == nil && mayBeTheData(r, hasTrained):
+	case r.Rollback() == nil && mayBeTheData(r, t.LastEdition != nil && *t.LastEdition == r.Edition.GetNumber()):
 		if t.Tries++; t.Tries == mostTries {
 			t.Gaps = withGap(t, size, r.Edition.GetNumber())
 			t.Skipped, t.Tries = t.Skipped+size, 0
@@ -102,11 +102,11 @@ func IntakeAfter(run *pb.Settings, before *pb.Intake, r *pb.Receipt, kept *pb.In
 	return t
 }
 
-// mayBeTheData is false of a step that nobody has computed. Code that has never made a step is the likelier cause of any
-// other abort, unless two workers have refused one microbatch.
-func mayBeTheData(r *pb.Receipt, hasEditionTrained bool) bool {
+// mayBeTheData is false of a step that nobody has computed. An edition that has not made the last commit is the likelier
+// cause of any other abort, unless two workers have refused one microbatch. Its trainers may refuse to go on from there.
+func mayBeTheData(r *pb.Receipt, isEditionProven bool) bool {
 	cause := step.Cause(r.Cause)
-	return r.Key != nil && cause != step.Cancelled && (hasEditionTrained || cause == step.RefusedTwice)
+	return r.Key != nil && cause != step.Cancelled && (isEditionProven || cause == step.RefusedTwice)
 }
 
 // withGap gives an intake's gaps and one more, which begins where its model is. No gap ever changes what has been read before

@@ -126,6 +126,30 @@ func TestSamplesComeAgainUntilTheyMayBeTheCause(t *testing.T) {
 	}
 }
 
+// A gap that named it would have all since the last gap counted by its rows, which its trainers have just refused.
+func TestAnEditionThatComesBackMakesNoGapBeforeItHasTrainedAgain(t *testing.T) {
+	p := newPipe(true, wire.Level11)
+	set := func(edition uint64) { p.replan(func(c *pb.Controls) { c.Edition = &pb.Edition{Number: edition} }) }
+	gapsAfterAborts := func() []*pb.Gap {
+		for range mostTries {
+			p.decide(step.NoWorker, nil)
+		}
+		return p.last.Intake.Gaps
+	}
+	for edition := range uint64(2) {
+		set(edition + 1)
+		p.decide("", nil)
+	}
+	set(1)
+	if gaps := gapsAfterAborts(); len(gaps) > 0 {
+		t.Fatalf("the refused edition has made the gaps %v", gaps)
+	}
+	p.decide("", nil)
+	if gaps := gapsAfterAborts(); len(gaps) != 1 || gaps[0].Edition != 1 {
+		t.Errorf("once it has trained again, its aborts make the gaps %v", gaps)
+	}
+}
+
 func TestAnUpgradedRunGoesOnWithItsNumbers(t *testing.T) {
 	for raisedAt := range 12 {
 		p, old := newPipe(false, 0), newPipe(false, 0)
