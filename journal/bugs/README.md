@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A trainer that wakes with its whole stage sheds all its cells](a-trainer-that-wakes-sheds-all.md)
 - [A wrong gradient on right weights counts](a-wrong-gradient-on-right-weights-counts.md)
 - [A lone member's steps in a trial stay in production](a-trials-lone-steps-stay-in-production.md)
 - [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)
