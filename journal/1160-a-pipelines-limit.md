@@ -22,3 +22,18 @@ So it is 4 to 6% stricter. It sends fewer bits, and lets resting peers own.
 They are sized by the microbatches alone. Sizing by the limit took 0.7 s a draw, as most draws are too heavy for one machine and are thrown away.
 
 From the true links the planner expects 1.1 to 2.1 times the limit for seeds 41 to 56, before any fault, and 1.4 in the median. The worst has 63 microbatches on 12 stages, so one trip is most of its step.
+
+## Five drawn pipelines
+
+One run each, up to four at once on twelve cores of a busy machine, with under 0.01% late packets. The first four had [the new placement](1162-links-as-measured.md), rule 3 and the new shedding.
+
+| Seed | Peers, stages | Mean step, s | Over the limit |
+| --- | --- | --- | --- |
+| 44 | 43, 5 | 16.7 | 1.93 |
+| 47 | 47, 8 | 9.2 | 1.98 |
+| 42 | 17, 4 | 11.9 | **2.19**; 2.20 before those changes, and 2.09 and 2.47 amid them |
+| 55 | 40, 10 | 24 in steps 4 to 18, where I ended it unjudged | **about 5** |
+| 53, before those changes | 63, 15 | 16.7 | **2.07** |
+
+**So twice the limit is missed.** Calm steps take about 1.7 times it. Seed 55 had eleven deaths, and a stage of four lost its two best lines in turn. Each time its lines of 11 and 15 Mbit/s had to do the dead one's work again, in steps of 37 and 52 s.
+A move cannot help those, as it holds only beyond the open steps.
