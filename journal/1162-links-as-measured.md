@@ -44,3 +44,8 @@ A round was priced as if parcels took 58% of the first stage's links, though a s
 ## What gained nothing
 
 **A third open step in the model.** Plans made for three open steps were within 3% of those made for two, under the model for three, in nine drawn pipelines and `everyone-640`, and better in five. So the planner is not told the depth.
+
+**Pricing a late stage's round as the others'** was built, and is not kept. In a run of `bad-evening-640` the last stage had 32% of its work on lines of 20 Mbit/s or less, and its round's forecast was 4.8 s against the others' 3.1.
+The model has two faults there. It reckons a slow line's share for the stage's own flow, where the stations go by the pipeline's: with `max(l.busyS, an even stage's)` in `coding`, it gives 4.5 s against 2.7.
+And it counts on a late stage's lead, which is gone after a slow step. With both mended, the predicted step fell from 7.6 to 7.05 s.
+The next runs, which had other changes too, showed no shorter step. Their last stages still had 20 and 28% on slow lines, with forecasts 1.3 and 1.2 times the others'.

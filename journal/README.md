@@ -387,3 +387,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [A third open step](1140-a-third-open-step.md)
 - [A cheaper tick](1141-a-cheaper-tick.md)
 - [From a step's last hand-in to the next first pass](1150-the-end-of-a-step.md)
+- [A pipeline's limit](1160-a-pipelines-limit.md)
+- [Workers that leave and return](1161-absences.md)
+- [Placing by links as they are measured](1162-links-as-measured.md)
+- [What the real job loses, once it is well placed](1163-what-the-real-job-loses.md)
