@@ -58,6 +58,11 @@ All in [the timed model](1120-timing-the-step.md), on a quarter of `bad-evening-
 **Wrong guess:** that the stuck seats' uploads were the cost. A death costs its column the time to notice it, and a slow line that hands its cells on makes its neighbours send them again. The model's uplinks had always sent the oldest step first, which is why it was kinder than the real thing.
 The detour round slow lines may be worth 2%, at a new state for the worker. It was not tried on real processes.
 
+## The next runs of 640
+
+They had all three changes, and others' too. In `bad-evening-640`, 2 of 33 lone deaths were fenced late, from 10 of 34. In `everyone-640` 20 of 29 still were. There the round guessed wrongly 22 times of 75, so its hiccups may have kept the early fence off, which was not traced.
+**The repairs themselves were no quicker.** From the fence to the last hand-in took 4.2 s in the median of 37, and 2.6 to 8.2 s for over 160 cells. The mean step was 12.9 s, where the first run's was 11.5, but 3.7% of the packets were late.
+
 ## What stands in the way
 
 A late death costs 1.4 s to notice, 0.2 for the ledger, 2 to 3 for a link-bound neighbour to send its parcels again, and 1.9 for the fold and the result. Only dealing each worker to more neighbours would shorten the largest of those.
