@@ -150,6 +150,18 @@ func TestAnEditionThatComesBackMakesNoGapBeforeItHasTrainedAgain(t *testing.T) {
 	}
 }
 
+func TestARewindsGapNamesTheEditionThatReadLast(t *testing.T) {
+	p := newPipe(true, wire.Level11)
+	for edition := range uint64(3) {
+		p.decide("", nil)
+		p.replan(func(c *pb.Controls) { c.Edition = &pb.Edition{Number: edition + 1} })
+	}
+	p.decide(step.Cancelled, &pb.Rollback{ToStep: 1, AtStep: 4})
+	if gaps := p.last.Intake.Gaps; len(gaps) != 1 || gaps[0].Edition != 2 {
+		t.Errorf("edition 2 made the last commit, and the gaps are %v", gaps)
+	}
+}
+
 func TestAnUpgradedRunGoesOnWithItsNumbers(t *testing.T) {
 	for raisedAt := range 12 {
 		p, old := newPipe(false, 0), newPipe(false, 0)
