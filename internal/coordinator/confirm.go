@@ -38,7 +38,7 @@ func (c *Coordinator) awaitCopy(ctx context.Context) error {
 			return errors.New("the change may not last. " + why)
 		}
 		if time.Since(askedAt) > askAgainAfter {
-			if askedAt = time.Now(); !c.askForCopies() {
+			if askedAt = time.Now(); !c.askForCopies(mostAsked) {
 				break
 			}
 		}
@@ -47,12 +47,12 @@ func (c *Coordinator) awaitCopy(ctx context.Context) error {
 }
 
 // askForCopies reports whether there is anybody to ask. An earlier release's peer copies only in its own time.
-func (c *Coordinator) askForCopies() bool {
+func (c *Coordinator) askForCopies(most int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	asked := 0
 	for s := range c.sessions { // in another order each time
-		if !s.relayed && s.level >= wire.Level11 && asked < mostAsked {
+		if !s.relayed && s.level >= wire.Level11 && asked < most {
 			s.send(&pb.Order{CopyWanted: true})
 			asked++
 		}

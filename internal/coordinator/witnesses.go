@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,7 +33,13 @@ func (c *Coordinator) enlist(t *term, id uint64) {
 		return
 	}
 	t.witnesses.told[id] = nil
-	c.running.Go(func() { c.store(t, func(ctx context.Context) error { return c.ledger.NoteArchive(ctx, id) }) })
+	c.running.Go(func() {
+		before, _ := c.ledger.CredenceAtHand(t.ctx) // if it is unread, they copy for nothing
+		isNoted := c.store(t, func(ctx context.Context) error { return c.ledger.NoteArchive(ctx, id) })
+		if isNoted && !slices.Contains(before.GetArchives(), id) { // a recovery waits only for those of which some witness knows
+			c.askForCopies(math.MaxInt)
+		}
+	})
 }
 
 // noteSteps takes receipts that are stored, of which any may be nil. The coordinator's lock must be held once the term has started.

@@ -5,6 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -54,6 +57,27 @@ func TestARecoveryWaitsForATrialsArchiveAndTakesItsReceiptsLater(t *testing.T) {
 	}
 	s.start(archive)
 	testkit.Eventually(t, "the archive's receipt of step 2", hasStep2)
+}
+
+func TestIdleVolunteersCopyThatAnArchiveHasJoined(t *testing.T) {
+	s := newRun(t, oneGroup)
+	s.coordinate(s.founder)
+	all := s.add(1)
+	s.settle()
+	testkit.Check(t, s.setFactor(s.founder, 0.5))
+	time.Sleep(3 * time.Second) // until no news is left to make it copy
+	s.addArchive()
+	joined := time.Now()
+	testkit.Eventually(t, "the archive in the volunteer's copy", func() bool {
+		if time.Since(joined) > 45*time.Second {
+			t.Fatal("nobody has asked the volunteer, which by itself copies once a minute")
+		}
+		var sealed pb.SealedInventory
+		var inventory pb.Inventory
+		data, _ := os.ReadFile(filepath.Join(all[0].config.Dir, "swarmweave-witness", "inventory"))
+		return proto.Unmarshal(data, &sealed) == nil &&
+			proto.Unmarshal(sealed.Inventory, &inventory) == nil && len(inventory.Credence.GetArchives()) == 1
+	})
 }
 
 func TestAForceThatWasUsedGivesNothingUpOnAnEarlierImage(t *testing.T) {
