@@ -33,7 +33,7 @@ It is a receipt that needs no quorum, so most of the trainers prove nothing abou
 | A code that names the outage | It breaks the documented variable, and an image from the outage has the code too. |
 | **A forced start listens first** | A witness's stamp names the last pardon. If the disk lacks that one, the word is ignored, once. |
 
-It costs a forced start 1 s if all of the last plan call, and else 6 s.
+It costs a forced start 6 s. To end after 1 s if all of the last plan had called [lost steps](bugs/a-force-stops-listening-after-a-second.md).
 
 ## The oracle
 

@@ -33,7 +33,7 @@ type hearing struct {
 	pardon uint64 // the epoch of the last that anybody knows of
 }
 
-// hearOfPardons returns that epoch, once the archives and the last plan's peers have called, or have had the time to.
+// hearOfPardons returns that epoch, once every peer has had the time to call.
 func (c *Coordinator) hearOfPardons(ctx context.Context, memoryDir string) (uint64, error) {
 	plan, err := c.ledger.PlanFor(ctx, math.MaxUint64)
 	if err != nil {
@@ -63,16 +63,21 @@ func (c *Coordinator) hearOfPardons(ctx context.Context, memoryDir string) (uint
 	defer stop()
 	for open := time.Duration(0); ctx.Err() == nil; open += surveyEvery {
 		h.mu.Lock()
-		pardon, absent := h.pardon, len(h.absent)
+		pardon, isOver := h.pardon, h.isOver(open, record.GetPardonedBelow())
 		h.mu.Unlock()
 		latest, err := c.ledger.CredenceAtHand(ctx)
 		hasAnotherActed := latest.GetPardonedBelow() > record.GetPardonedBelow() // so this one's pardon had better not come amid steps
-		if err != nil || hasAnotherActed || open > longestHearing || absent == 0 && open > leastRollCall {
+		if err != nil || hasAnotherActed || isOver {
 			return pardon, err
 		}
 		time.Sleep(surveyEvery)
 	}
 	return 0, ctx.Err()
+}
+
+// isOver comes early only if the word is to be ignored. An image's plan may have none of those who know of a later pardon.
+func (h *hearing) isOver(open time.Duration, ownPardon uint64) bool {
+	return open > longestHearing || h.pardon > ownPardon && len(h.absent) == 0 && open > leastRollCall
 }
 
 // note goes by stamps and deals, whose epoch is the first since the last pardon.

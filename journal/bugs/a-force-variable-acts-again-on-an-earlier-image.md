@@ -8,7 +8,7 @@
 
 **Cause.** Only a file in the coordinator's folder [notes that the word has been used](force-holds-at-every-start.md). The image lacks it, so the start looks like the first.
 
-**Fix.** [A forced start first listens](../1171-late-witnesses.md#a-force-from-before-the-image) for 1 to 6 s. If a witness or the machine's memory knows of a pardon that the disk lacks, the word is ignored, and the log says how to give it anew.
+**Fix.** [A forced start first listens](../1171-late-witnesses.md#a-force-from-before-the-image) for 6 s. If a witness or the machine's memory knows of a pardon that the disk lacks, the word is ignored, and the log says how to give it anew.
 
 **What stays.** If none of those is there in that time, it still acts. A peer of 0.3.0 tells of a pardon only by a deal.
 
