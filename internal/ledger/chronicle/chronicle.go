@@ -1,6 +1,6 @@
 // Package chronicle boils each step's receipts down to a few figures, which the ledger keeps for the whole run. It is pure.
 //
-// Figures never change. A rewind deletes none: readers leave out the steps that it has given up.
+// A step's figures never change once all its receipts are there. A rewind deletes none: readers leave out the steps that it has given up.
 package chronicle
 
 import (
@@ -14,7 +14,7 @@ import (
 )
 
 // Extend adds the steps of the first stage's receipts that the chronicle has not had. In a pipeline, the other
-// stages' receipts follow in their order, and may lack some.
+// stages' receipts follow in their order, and may lack some. Such a step stays in a hole, and is added again.
 func Extend(c *pb.Chronicle, first []*pb.Receipt, others ...[]*pb.Receipt) {
 	byStep := map[uint64][]*pb.Receipt{}
 	for _, receipt := range slices.Concat(others...) {
@@ -24,6 +24,9 @@ func Extend(c *pb.Chronicle, first []*pb.Receipt, others ...[]*pb.Receipt) {
 		rest, isNew := holes.After(c.Holes, c.LastStep, receipt)
 		if !isNew {
 			continue
+		}
+		if receipt.Aborted == "" && len(byStep[receipt.Step]) < len(others) {
+			rest = holes.Despite(c.Holes, c.LastStep, receipt)
 		}
 		isLast, passedOver := receipt.Step > c.LastStep, receipt.Intake.GetSkipped()+receipt.Intake.GetLost()
 		if c.Holes = rest; isLast {

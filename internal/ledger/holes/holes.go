@@ -18,6 +18,18 @@ func find(holes []*pb.Hole, stage uint32, step uint64) int {
 	return slices.IndexFunc(holes, func(h *pb.Hole) bool { return h.Stage == stage && h.From <= step && step < h.To })
 }
 
+// Despite is as After, for a step of which the sum has had only a part. That is left in a hole.
+func Despite(holes []*pb.Hole, last uint64, r *pb.Receipt) []*pb.Hole {
+	if r.Step <= last {
+		return holes
+	}
+	added := &pb.Hole{Stage: r.Stage, From: last + 1, To: r.Step + 1}
+	if n := len(holes) - 1; n >= 0 && holes[n].To == added.From {
+		added.From, holes = holes[n].From, holes[:n]
+	}
+	return slices.Concat(holes[max(0, len(holes)+1-most):], []*pb.Hole{added})
+}
+
 // After gives those of a sum that reaches to a last step, once it has had a receipt too, and whether that is new to it.
 // They are in order. It changes none in place.
 func After(holes []*pb.Hole, last uint64, r *pb.Receipt) (_ []*pb.Hole, isNew bool) {

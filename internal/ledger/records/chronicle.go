@@ -48,7 +48,7 @@ func (b *Book) NoteHeldOut(ctx context.Context, reported []*pb.Exports_Loss) err
 	return err
 }
 
-// settleChronicle enters every step in its page, once. It may stop anywhere, as the mark of how far it has come goes last.
+// settleChronicle enters every step in its page. It may stop anywhere, as the mark of how far it has come goes last.
 func (b *Book) settleChronicle(ctx context.Context) error {
 	fresh, err := b.unsettledChronicle(ctx, 0)
 	if err != nil {
@@ -111,10 +111,12 @@ func (b *Book) unsettledChronicle(ctx context.Context, after uint64) (*pb.Chroni
 	return fresh, err
 }
 
-// joined has each step of either once, in order.
+// joined has each step of either once, in order, with the figures of the most stages.
 func joined(first, more []*pb.Figures) []*pb.Figures {
 	all := slices.Concat(first, more)
-	slices.SortStableFunc(all, func(a, b *pb.Figures) int { return cmp.Compare(a.Step, b.Step) })
+	slices.SortStableFunc(all, func(a, b *pb.Figures) int {
+		return cmp.Or(cmp.Compare(a.Step, b.Step), cmp.Compare(b.Workers, a.Workers))
+	})
 	return slices.CompactFunc(all, func(a, b *pb.Figures) bool { return a.Step == b.Step })
 }
 

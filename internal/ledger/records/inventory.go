@@ -37,6 +37,8 @@ type Copy struct {
 	// Testimony is for those who have stored it. It has no seal.
 	Testimony *pb.Testimony
 	bunches   map[bunchName]*pb.Inventory_Bunch
+	// hasStepped is whether the inventory has been raised for a step under its stamp.
+	hasStepped bool
 }
 
 // A bunchName changes with any of its records.
@@ -165,8 +167,11 @@ func (b *Book) Copy(ctx context.Context, earlier *Copy) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if earlier != nil && proto.Equal(earlier.Inventory.Stamp, c.Inventory.Stamp) { // or every step would have all witnesses store a new one
-		c.Inventory.Reached = earlier.Inventory.Reached
+	// The first step under a stamp shows that its branch has trained on. Any more would have all witnesses store each again.
+	if earlier != nil && proto.Equal(earlier.Inventory.Stamp, c.Inventory.Stamp) {
+		if c.hasStepped = earlier.hasStepped || c.Inventory.Reached != earlier.Inventory.Reached; earlier.hasStepped {
+			c.Inventory.Reached = earlier.Inventory.Reached
+		}
 	}
 	c.Pieces, c.bunches = map[[sha256.Size]byte][]byte{}, map[bunchName]*pb.Inventory_Bunch{}
 	for _, name := range names {

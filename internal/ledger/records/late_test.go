@@ -3,6 +3,7 @@ package records
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -96,6 +97,78 @@ func TestALateWitnessLeavesTheCheckpointsThatWereMadeSince(t *testing.T) {
 	w.recoverWith(late)
 	if len(must(w.book.Checkpoints(ctx, 2))) == 0 {
 		t.Error("the checkpoint of step 2 is gone")
+	}
+}
+
+func TestAnEditionThatHasTrainedKeepsItsCodeThoughItsDiskIsLostBeforeAnyCheckpoint(t *testing.T) {
+	w, old := begun()
+	for range 20 {
+		w.change(func(c *pb.Controls) { c.DeadlineMs++ })
+	}
+	w.publish()
+	late, volunteer := &witness{}, w.witnesses[0]
+	w.copyTo(late)
+	w.putBack(old)
+	w.claim()
+	w.publish()
+	w.copyTo(volunteer)
+	for range 3 {
+		w.step()
+		w.copyTo(volunteer)
+	}
+	trained := must(w.book.ControlsAtHand(ctx)).Editions
+	w.putBack(old)
+	w.recoverWith(late, volunteer)
+	got := must(w.book.ControlsAtHand(ctx)).Editions
+	if last := len(trained) - 1; len(got) <= last || !bytes.Equal(got[last].Code, trained[last].Code) {
+		t.Errorf("the editions %v have become %v", trained, got)
+	}
+}
+
+func TestStepsChangeAnInventoryOnlyOnceUnderAStamp(t *testing.T) {
+	w, _ := begun()
+	c := must(w.book.Copy(ctx, nil))
+	want := c.Inventory.Reached + 1
+	for range 4 {
+		w.step()
+		if c = must(w.book.Copy(ctx, c)); c.Inventory.Reached != want {
+			t.Fatalf("it says %d, and not %d", c.Inventory.Reached, want)
+		}
+	}
+}
+
+func TestTheHistoryWaitsForEveryStagesReceipts(t *testing.T) {
+	const steps = 6
+	for _, lacks := range [][2]bool{{true, true}, {false, true}} { // by stage, after the recovery
+		w := newWorld(0)
+		w.settings, w.line = &pb.Settings{Stages: 2, Values: 8, Pipeline: &pb.Pipeline{Microbatches: 2}}, make([][]*pb.Receipt, 2)
+		w.found()
+		give := func(stage uint32, from, to uint64) {
+			for step := from; step <= to; step++ {
+				r := &pb.Receipt{Stage: stage, Step: step, Members: []*pb.Receipt_Member{{Weight: 1}}}
+				w.disk.Put(receiptKey(stage, step), must(encode(r)))
+			}
+			w.disk.revision++
+		}
+		for stage := range uint32(2) {
+			if give(stage, steps, steps); !lacks[stage] {
+				give(stage, 1, steps)
+			}
+		}
+		for stage := range uint32(2) {
+			check(w.book.settleChronicle(ctx))
+			give(stage, 1, steps)
+		}
+		for range 2 { // before it is settled, and after
+			all := must(w.book.Chronicle(ctx, 0)).Steps
+			if len(all) != steps || slices.ContainsFunc(all, func(f *pb.Figures) bool { return f.Workers != 2 }) {
+				t.Errorf("having lacked %v, the history is %v", lacks, all)
+			}
+			check(w.book.settleChronicle(ctx))
+		}
+		if open := must(atHand[pb.Chronicle](ctx, w.book, chronicledKey)).Holes; len(open) > 0 {
+			t.Errorf("%v stay open", open)
+		}
 	}
 }
 
