@@ -67,6 +67,8 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: lost data
 
+- [`recover` waited for no archive that was newer than the backup](recover-waits-for-no-archive-newer-than-the-backup.md)
+- [A forced start stopped listening after a second](a-force-stops-listening-after-a-second.md)
 - [A command succeeded though no witness had copied it](a-command-succeeds-beside-frozen-witnesses.md)
 - [A late witness displaced newer checkpoints and editions](a-late-witness-displaces-newer-checkpoints.md)
 - [Receipts that came back late earned no credit](late-receipts-earn-no-credit.md)
@@ -225,6 +227,9 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: wrong answers
 
+- [A refused edition got in by its own gap](a-refused-edition-gets-in-by-its-own-gap.md)
+- [Two branches tied after a second loss](two-branches-tie-after-a-second-loss.md)
+- [A late stage's receipts left the history without losses](late-stages-leave-history-without-losses.md)
 - [A rewind across a mixture's row brought that row's given-up samples back](a-rewind-across-a-row-repeats-its-samples.md)
 - [A changed copy steered the next step's guess](a-changed-copy-steers-the-next-guess.md)
 - [A model in doubt was exported and published](a-model-in-doubt-is-exported.md)
