@@ -54,7 +54,8 @@ func (w watch) judgeUploads(stage int) {
 	}
 	_, _, done := w.reliefs(0, stage)
 	done = slices.DeleteFunc(done, func(f fellow) bool { return f.Unarrived > 0 })
-	if len(done) == 0 || w.cannotRepeat(0) {
+	// A repair may need whole trips, which a seat that has handed in for good cannot make.
+	if len(done) == 0 || w.cannotRepeat(0) || slices.ContainsFunc(s.seats, func(t *seat) bool { return t.isClosed && !t.isFenced() }) {
 		return
 	}
 	least := max(leastUploadLag, done.least())

@@ -232,3 +232,20 @@ func TestWorkOnALaterStepGainsAStageWithoutTrainersNoTime(t *testing.T) {
 	}
 	b.wantAbort(NoWorker, "1m0s")
 }
+
+func TestALateSumIsAwaitedBesideASeatThatRunsNoMorePasses(t *testing.T) {
+	b := newBench(t, 1)
+	b.rates[1], b.unarrived = 100, map[uint64]int{0: 10}
+	accounts := make([]Account, 4)
+	for peer := range uint64(4) {
+		accounts[peer] = Account{Contributions: []Contribution{b.sum(peer, 1, b.assignment(peer).Owes, 1)}, Closed: peer == 3}
+	}
+	for second := range 50 {
+		for peer, account := range accounts {
+			b.beat(uint64(peer), Pulse{Moves: 1}, account)
+		}
+		if entry := b.tick(); len(entry.Records) > 0 {
+			t.Fatalf("after %d s the leader stores %+v", second, entry)
+		}
+	}
+}
