@@ -886,6 +886,7 @@ Each has an argument, and a line among [the assumptions](../../docs/promises.md#
 
 ## Fixed: other promises
 
+- [A needless repair aborted steps beside trainers that hand in once](a-needless-repair-aborts-beside-one-hand-in.md)
 - [A relay's own parcels starved](a-relays-own-parcels-starve.md)
 - [Workers on full lines traded their cells](full-lines-trade-their-cells.md)
 - [A death in the upload aborted a long step](a-death-in-the-upload-aborts-a-long-step.md)
