@@ -24,7 +24,7 @@ A later loss calls the round off as soon as its fence is stored. An earlier one 
 - In between, the step's own patience holds, as before the first round.
 - After three, the next round aborts at its hard end, as all used to.
 - The record of the clocks says that one stands, and how many cells had been repaired. A leader of protocol 10 takes that for a clock at nothing.
-- The receipt has `called_off_s`. The lab, the audit and the simulator want a repair beside it, hold each figure to the hard end, and time the last round by their own clocks.
+- The receipt has `called_off_s`. The lab, the audit and the simulator want a repair beside it, hold each figure to the hard end, and time the last round by their own clocks. If that aborts, the lab and the audit go by its receipt's `elapsed_s`.
 
 ## What is left
 

@@ -25,7 +25,7 @@ From the true links the planner expects 1.1 to 2.1 times the limit for seeds 41 
 
 ## Five drawn pipelines
 
-One run each, up to four at once on twelve cores of a busy machine, with under 0.01% late packets. The first four had [the new placement](1162-links-as-measured.md), rule 3 and the new shedding.
+One run each, up to four at once on twelve cores of a busy machine, with under 0.01% late packets. The first four had [the new placement](1162-links-as-measured.md), [one clock](1110-one-clock.md) and the new shedding.
 
 | Seed | Peers, stages | Mean step, s | Over the limit |
 | --- | --- | --- | --- |

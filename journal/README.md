@@ -386,6 +386,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [Cells go to whoever ends them first](1121-who-ends-first.md)
 - [A third open step](1140-a-third-open-step.md)
 - [A cheaper tick](1141-a-cheaper-tick.md)
+- [What a third open step costs](1145-what-a-third-open-step-costs.md)
 - [From a step's last hand-in to the next first pass](1150-the-end-of-a-step.md)
 - [A pipeline's limit](1160-a-pipelines-limit.md)
 - [Workers that leave and return](1161-absences.md)

@@ -137,7 +137,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 
 ## The promises
 
-- **Every round commits or aborts within 1.5 deadlines + 5 s**, not counting time without a leader. That is its *hard end*. In a pipeline, a result then waits for the other stages, off the clock. A repair has a deadline of its own to arrive in, but never moves the hard end.
+- **Every round commits or aborts within 1.5 deadlines + 5 s**, not counting time without a leader. That is its *hard end*. In a pipeline, a result then waits for the other stages, off the clock. A repair has a deadline of its own to arrive in. If that no longer fits, [the round is called off](../1130-calling-a-round-off.md), up to three times, and the next has a new hard end.
 - A member is late only with its own hand-in or upload. One that others have held up gets that time back, but only 2 s past the deadline if it has yet to deliver one vector, and owes a sound owner. A slow download or a full disk drops nobody.
 - A key whose early hand-in has had a step aborted [may not begin the next rounds](../240-who-may-begin-a-round.md). Its peer takes its hand-in only after another's, or after two deadlines, which double with each such abort. Until then it answers `unavailable` once a deadline.
 - A joiner gets in, or is told which deadline would do. Finding that out has cost up to four deadlines. If a pipeline's stage has one or two members, the run pauses for its joiner between two steps, for ten deadlines at most.

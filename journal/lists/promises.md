@@ -101,7 +101,7 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P19. A peer's first hand-in for a step stands unless told `stale`; if the input changes early, the original counts or the peer is dropped. [promises: 1]
 - P20. A member that dies once its data is on two other machines stays in the average, marked `unconfirmed`. [promises: 1]
 - P21. A stage where all have `--declared-mbit 0` borrows aggregators, or aborts if the run has none. [promises: 2]
-- P22. Every round ends within 1.5 *D* + 5 s of its first hand-in (in a pipeline, once the microbatches are over), not counting time without a leader; *D* defaults to 2 minutes. [promises: 3; init -h]
+- P22. Every round ends within 1.5 *D* + 5 s of its first hand-in (in a pipeline, once the microbatches are over), not counting time without a leader; *D* defaults to 2 minutes. A pipeline's round may end by being called off for a repair, up to three times in a step, and the next has a new clock. That is [weaker than at `3a963ff8`](weakened.md#changed-with-one-clock-and-the-third-open-step). [promises: 3; init -h]
 - P23. A late peer is dropped and told why, and only its own hand-in or upload makes it late. [promises: 3]
 - P24. Once every contribution is on two machines, no single death, cut or slow link changes the result. [promises: 3]
 - P25. A key whose early hand-in aborted a step waits for another's, or for two deadlines, doubling each time. [fine print: The promises]
@@ -126,8 +126,8 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P41. In a pipeline, every stage applies a step or none does. [promises: 1]
 - P42. The gradient is a single process's on the step's microbatches. All stages count the same ones, each once, and at least half of the batch; receipts count `lost_microbatches`. [promises: 1; pipeline]
 - P43. Others of its stage compute the microbatches of a worker that dies, restarts, freezes, is refused or is far too slow. A step aborts only if repair cannot help. [protocol: Microbatches]
-- P44. A step that gets no further aborts after *D*, 20 s or three times its forecast, and after 10 *D* while parcels arrive. [protocol: Microbatches]
-- P45. With overlap, at most three steps are open, each on a state no older than its trainer has asked for, and than three steps. An abort voids all, and states stay the same everywhere. [protocol: Microbatches; pipeline: Overlap]
+- P44. A step in which nothing moves aborts after *D*, 20 s or three microbatches' time. While any worker's count rises, it has 10 *D* from when it last had more cells than ever. At `3a963ff8`, cells that were only computed again gained it no time. [protocol: Microbatches]
+- P45. With overlap, at most three steps are open, each on a state at most three steps old, and no older than its trainer has asked for. An abort voids all, and states stay the same everywhere. [protocol: Microbatches; pipeline: Overlap]
 - P46. `cut` divides Llama, GPT-2, Gemma 2, Bloom and Mixtral, keeps tied heads tied, and refuses layers that share or change weights. [pipeline: Cutting a model]
 - P47. `bfloat16`, `int8` and `compact` shrink activations to about a half, quarter and seventh, the last two unbiased, and masks travel exactly. [pipeline: Coding activations]
 - P48. `plan` prints a step's time, tokens a second, monthly traffic, who would rest, and what would help most. [planning]
@@ -269,7 +269,7 @@ A promise keeps its number when its wording changes, so the rows above are of th
 - P154. Rounds: once an upload cannot make the deadline, later steps do not wait for that member until its link recovers. [protocol: When something fails]
 - P155. Rounds: for normal values, rates of 1, 2, 3 and 4 give errors of 0.655, 0.102, 0.0236 and 0.00585. [coding: The error]
 - P156. Rounds: a lone member's parts lose nothing under `--target`, and `status` names a target that can be met. [fine print]
-- P157. Pipelines: a step aborts if its stages' weights differ, or if a diverged replica did microbatches. [protocol: Microbatches]
+- P157. Pipelines: a step aborts if its stages' weights differ, by over three times the mean for each loss that was computed again, or if a diverged replica did microbatches. [protocol: Microbatches]
 - P158. Pipelines: `microbatch` plus `microbatches_before` is unique in the run, and `held_out` microbatches are only evaluated. [local-api: Microbatches; pipeline]
 - P159. Pipelines: a coded output keeps to its `error`, from 0.00001 to 0.1. [local-api: Coded outputs]
 - P160. Pipelines: a machine gets no microbatches of a stage that exceeds its smallest GPU or `--stage-memory-mb`. [volunteering: GPUs]
@@ -330,7 +330,7 @@ From [promises: What all of them assume].
 
 | The brief | The documents |
 | --- | --- |
-| No round waits on a straggler past its deadline | The bound is 1.5 *D* + 5 s, without time that had no leader. A pipeline's clock starts after its microbatches, which have up to 10 *D*. A stage waits without end for a second disk. (P22, P33, P44) |
+| No round waits on a straggler past its deadline | The bound is 1.5 *D* + 5 s, without time that had no leader. A pipeline's clock starts after its microbatches, which may go 10 *D* without a gain, and up to three repairs start it again. A stage waits without end for a second disk. (P22, P33, P44) |
 | Late peers are dropped and the round is retried | A round with under half of its voters aborts, and an aborted step is skipped. Sound peers are now and then dropped too, and in a small stage one volunteer can abort a step. [known-issues] |
 | Every member gets the same bytes | A member without a state may be told `gone` (A5). A lying owner's false mean can commit (A1). |
 | A fault never costs a right answer | One machine's wrong gradient can count (A3, A10). So can one from wrong weights, if trainers send no sketches. |

@@ -66,3 +66,27 @@ Models that read the changed tests named these as weaker than before. None is pu
 | A test of the probe | It sets `WAIT_S` to 0.1. |
 
 Nobody else has read the changes to the tests of the data under drawn faults.
+
+## Changed with one clock and the third open step
+
+A model that wrote none of `cd9fe052..8c19fe68` read these changes, and ran none of them. Nothing that is weaker is put back.
+
+| What | Verdict |
+| --- | --- |
+| `TestOnlyNewProgressRestartsTheClock`, now `TestARepairIsProgressButNoCountHoldsAStepForOverTenDeadlines` | **Weaker**, as is P44. A step whose cells are only computed again had one deadline, and has ten while any count rises. A new test holds one in which nothing moves to one. |
+| `TestAHungTrainerIsFencedInAllSteps...` | As strict: still 10 s, and it also wants no seat until the trainer is back. Its fellow now moves every second, where it moved once. |
+| The station's frozen trainer | **Weaker.** One without heartbeats has 7.5 s, and had 5.5. It is frozen only amid a task, and what it is told is no longer checked. It now also wants the timer for a restart. |
+| The station's slow trainer | Stricter: its third case allowed a fault, and allows none. |
+| The planted hangs | As strict. Two moved with the code, and one is new. |
+| The planted lost heartbeat | As strict. It must still be caught, now as an abort and not as a fence. |
+| The simulator's excuses for fences and repairs | Stricter. No excuse for a fence is new, and one in a stage that hangs whole is a violation. A repair used to excuse any wait until the hard end, and now has one deadline. |
+| `TestARepairNeverRestartsTheClock` | **Weaker**, as is P22. That now holds only while a whole deadline is left. Otherwise the round is called off, and the next is held to a new hard end. No scripted test reaches the limit of three. |
+| The simulator's clocks after a call-off | **Weaker.** It starts its own again for every late fence, and holds only the receipt's list to three. So it would miss a fourth repair that outlasts the hard end. A call-off also excuses all of the step's time before it. |
+| The lab's | **Weaker.** Rounds that were called off, and a last one that aborts, are timed only by the receipt's own figures. It checks the reason, the count and both bounds of those. |
+| The audit's | **Weaker** in the same way, and it checks neither the count nor the least time. |
+| The search's digest, without `Flow`, `output` and `beliefs` | As strict today. No time passes there, so no limit or measured rate arises, and only the station sets `Outgoing`, so no cell is trapped. No merged states can differ. But those fields do steer shedding, and nothing would say so if the search gained either. |
+| `TestDeepSeeds` | New, and it loosens nothing. |
+| `TestDeepStormSeeds` | **Weaker** than `TestAheadSeeds` and its own first draft: it does not ask that some step aborts. Its planted bug needs an abort, so `TestPlantedDeepBugs` would fail without one. |
+| The differential checker's guesses | As strict with two open steps. **Weaker with three**: it also accepts a guess from any beginning of a sum that the same trainer lost, whenever it lost that. Each is still computed by the reference. |
+| The played peer's `confirmCopy` | No assertion has changed, but **the case is easier**. Beside only a peer that never copies, `revoke` now fails after 20 s, though its change is stored. These tests no longer meet that. |
+| `TestAHangOrAFallenLineCostsAStepLittle` | New, but **two bounds were raised before it landed**: from 9 to 30 s for a stage that sleeps for 6, and from 25 to 45 s for a fallen line in each stage. Those two do not show that the cost is little. |
