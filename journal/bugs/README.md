@@ -6,6 +6,13 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 ## Open
 
 - [A trainer that wakes with its whole stage sheds all its cells](a-trainer-that-wakes-sheds-all.md)
+- [Beside a repair, a false weight passes the stages' check](a-false-weight-passes-beside-a-repair.md)
+- [A loss in a round's last second, or a fourth late repair, aborts the step](a-last-or-fourth-late-repair-aborts.md)
+- [Two seeds of pipelines fail](two-seeds-of-pipelines-fail.md)
+- [With parcels of 20 s, a sound worker is fenced](slow-parcels-fence-a-sound-worker.md)
+- [A trainer that freezes between requests is restarted only after 30 minutes](a-trainer-frozen-between-requests-waits.md)
+- [In a large stage, a slow downloader is fenced in the next step](a-slow-downloader-is-fenced-in-the-next-step.md)
+- [With syncs of 2 s, a run crawls](slow-syncs-make-a-run-crawl.md)
 - [A wrong gradient on right weights counts](a-wrong-gradient-on-right-weights-counts.md)
 - [A lone member's steps in a trial stay in production](a-trials-lone-steps-stay-in-production.md)
 - [A rewind that only a late witness has is lost](a-rewind-that-comes-back-late-is-lost.md)

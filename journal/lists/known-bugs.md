@@ -139,6 +139,13 @@ The proofs and later finds that are not fixed.
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
 | [A trainer that wakes with its whole stage sheds all its cells](../bugs/a-trainer-that-wakes-sheds-all.md) | `TestAStageThatHangsBetweenTwoTasksKeepsItsShares` |
+| [Beside a repair, a false weight passes the stages' check](../bugs/a-false-weight-passes-beside-a-repair.md) | `TestAFalseWeightDoesNotCommitBesideAFencedWorkerOfTheLastStage` |
+| [A loss in a round's last second, or a fourth late repair, aborts the step](../bugs/a-last-or-fourth-late-repair-aborts.md) | `TestAFourthLateRepairCostsNoStep` |
+| [Two seeds of pipelines fail](../bugs/two-seeds-of-pipelines-fail.md) | `TestChurnAbortsNoStepAsRefusedTwice`, `TestThreeOpenStepsHoldNoFirstStepUp` |
+| [With parcels of 20 s, a sound worker is fenced](../bugs/slow-parcels-fence-a-sound-worker.md) | `TestParcelsOfTwentySecondsFenceNobody` |
+| [A trainer that freezes between requests is restarted only after 30 minutes](../bugs/a-trainer-frozen-between-requests-waits.md) | no test |
+| [In a large stage, a slow downloader is fenced in the next step](../bugs/a-slow-downloader-is-fenced-in-the-next-step.md) | no test |
+| [With syncs of 2 s, a run crawls](../bugs/slow-syncs-make-a-run-crawl.md) | no test |
 | [Two slow downlinks of three abort steps, and the sound peer is blamed](../bugs/two-slow-downlinks-drop-the-sound-peer.md) | `TestTwoSlowDownlinksOfThreeCostTheSoundPeerNoStep` |
 | [A storm can cost a sound peer a step that had time for it](../bugs/storms-drop-peers-avoidably.md) | `TestAFirstHandInBeforeTheDeadlineCounts`, `TestASoundPeersUploadCountsInAStorm` |
 | [In a stage of two, the guard can abort a step and blame an honest owner](../bugs/an-honest-owner-is-blamed-for-an-abort.md) | no test |
