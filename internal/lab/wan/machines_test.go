@@ -5,18 +5,15 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // twoMachines starts a network of two hosts, one on each. Its tunnels go by way of detour.
 func twoMachines(t testing.TB, c Config, detour func(address string) string) (first, second *Network) {
 	t.Helper()
 	c.Hosts[1].Machine = 1
-	var addresses [2]string
-	for i := range addresses {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-		addresses[i] = l.Addr().String()
-		_ = l.Close()
-	}
+	addresses := [2]string{testkit.CoordinatorAddress(t), testkit.CoordinatorAddress(t)}
 	other := c
 	c.Machines = []string{addresses[0], detour(addresses[1])}
 	other.Machine, other.Machines = 1, []string{detour(addresses[0]), addresses[1]}
