@@ -377,6 +377,7 @@ The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say 
 - [What must be exact travels exactly](1030-what-must-be-exact.md)
 - [Two seeds of `states --production`](1070-two-production-seeds.md)
 - [Where protocol 11 stands](1090-where-protocol-11-stands.md)
+- [A bad evening with 640](1100-a-bad-evening-with-640.md)
 - [One clock for a worker](1110-one-clock.md)
 - [Each source skips what was tried of it](1170-each-source-skips-its-own.md)
 - [A witness that comes after the run has gone on](1171-late-witnesses.md)

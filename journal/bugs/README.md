@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 
 ## Open
 
+- [A pipeline with churn may never begin](a-run-with-churn-never-begins.md)
 - [A trainer that wakes with its whole stage sheds all its cells](a-trainer-that-wakes-sheds-all.md)
 - [Beside a repair, a false weight passes the stages' check](a-false-weight-passes-beside-a-repair.md)
 - [A loss in a round's last second, or a fourth late repair, aborts the step](a-last-or-fourth-late-repair-aborts.md)

@@ -138,6 +138,7 @@ The proofs and later finds that are not fixed.
 | [A peer that has yet to move cannot own for its new stage](../bugs/a-mover-cannot-own-for-its-new-stage.md) | `TestAPeerThatIsYetToMoveOwnsForItsNewStageIfNobodyElseCan` |
 | [A straggler can get the time of a repair](../bugs/a-straggler-passes-for-a-repair.md) | `TestNoStragglerIsWaitedForInAnySeed` |
 | [A NaN in most trainers' batches aborts a step](../bugs/most-trainers-nans-abort-a-step.md) | `test_most_trainers_nans_cost_the_others_no_step` |
+| [A pipeline with churn may never begin](../bugs/a-run-with-churn-never-begins.md) | None |
 | [A trainer that wakes with its whole stage sheds all its cells](../bugs/a-trainer-that-wakes-sheds-all.md) | `TestAStageThatHangsBetweenTwoTasksKeepsItsShares` |
 | [Beside a repair, a false weight passes the stages' check](../bugs/a-false-weight-passes-beside-a-repair.md) | `TestAFalseWeightDoesNotCommitBesideAFencedWorkerOfTheLastStage` |
 | [A loss in a round's last second, or a fourth late repair, aborts the step](../bugs/a-last-or-fourth-late-repair-aborts.md) | `TestAFourthLateRepairCostsNoStep` |
