@@ -58,8 +58,6 @@ type commons struct {
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
 	shared       shared
-	// forgoesDownloads is lacksFewDownloads, as the stages last saw it.
-	forgoesDownloads bool
 	turns
 	piping
 }
@@ -75,7 +73,6 @@ type shared struct {
 // inStages does the same work in some stages. Those that share a volunteer with another take turns.
 func (c *Conductor) inStages(stages []*stage, work func(*stage)) {
 	c.begun = c.hasBegun()
-	c.forgoesDownloads = c.lacksFewDownloads()
 	var abreast []*stage
 	for _, s := range stages {
 		if c.abreast == nil || s.entangled || len(stages) == 1 {

@@ -72,23 +72,6 @@ func (s *stage) findOverdueDownloads(now time.Time) (overdue []*seat) {
 	return overdue
 }
 
-// lacksFewDownloads reports whether those are all that a pipeline's step waits for. Among hundreds, some line has always lost
-// a last packet, or some peer has just died. They can fetch the rest after the commit. See journal/1150-the-end-of-a-step.md.
-func (c *Conductor) lacksFewDownloads() bool {
-	work := c.oldest().work
-	return work != nil && work.IsComplete() && !slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isDecided() && !s.isNearlyHeld() })
-}
-
-// isNearlyHeld needs every owner, as one reports what it has measured of the parts only with the whole result.
-func (s *stage) isNearlyHeld() bool {
-	const mostLacking = 0.15
-	lacks := func(seat *seat) bool { return seat.isActive() && !seat.holds() }
-	ownerLacks := func(slice allreduce.Slice) bool { return lacks(s.peers[slice.Owner]) }
-	active := s.count((*seat).isActive)
-	areFew, isKept := float64(s.count(lacks)) <= mostLacking*float64(active), s.count((*seat).hasKept) >= min(commit.Copies, active)
-	return areFew && isKept && !s.isStale() && !slices.ContainsFunc(s.slices, ownerLacks)
-}
-
 // isDownloadOver is true past the deadline, however fast that is. Only a late repair is an excuse, and none for a link that has fallen.
 func (s *stage) isDownloadOver(now time.Time, seat *seat) bool {
 	isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat))

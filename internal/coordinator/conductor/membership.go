@@ -72,8 +72,7 @@ func (s *stage) terms(seat *seat) commit.Terms {
 	if seat.repairs {
 		allowance = max(allowance, s.elapsed(s.round.LastCall())-s.deadline)
 	}
-	lags := seat.download.lagging || seat.trickles(s.tickedAt) || (s.forgoesDownloads && seat.isActive() && !seat.holds())
-	return commit.Terms{Allowance: allowance, Relieved: !s.mayOwn(seat), Lagging: lags, Unsynced: seat.isUnsynced(), Attends: seat.attends()}
+	return commit.Terms{Allowance: allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging || seat.trickles(s.tickedAt), Unsynced: seat.isUnsynced(), Attends: seat.attends()}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.
