@@ -25,9 +25,11 @@ A throwaway build logged every round five times a second, and each flow's pace, 
 - **After a slow step, the next one's microbatches are over before its commit.** All stages then hand in at once, and the lead that placement gives the last stage's slow lines is gone. That stage's round took 4.3 to 7 s, and the others' 2.5 to 3.
 - A leader's death or sleep cost 1.3 to 1.7 s until the next epoch, and gaps of 17 and 22 s. That needed no work.
 
-## What is kept
+## Kept at first, and then undone
 
-**The commit does not wait for the last 15% of a stage's downloads**, once those are all that any stage lacks, three disks have the result, and every owner holds it. The others fetch the rest, as slow ones always have. It changes nothing in a stage of under seven, or without microbatches.
+It was undone as a member that has not spoken leaves room in the sums that check the owners. In one run of the suite with it, [a lying owner was never put out](1100-a-bad-evening-with-640.md#failures-of-the-suite). Its code is `97cab21b`.
+
+**The commit did not wait for the last 15% of a stage's downloads**, once those are all that any stage lacks, three disks have the result, and every owner holds it. The others fetch the rest, as slow ones always have. It changes nothing in a stage of under seven, or without microbatches.
 
 A build with it and the next section's change ran `bad-evening-640`. The rule acted in 39 steps of 49, for 262 downloads, of which 27 never ended. The others' trainers had the average 0.06 s after the rest in the median, and each step's last 0.6 s after them in the mean.
 The commit would have waited for those, and then taken 0.3 s to reach anybody. So **I put the gain at 0.2 to 0.4 s of a step's life, or 1 to 2% of a step**. No mean step can show that: from the 85% to the first reply took 0.51 s in the median, against 0.94 in a run with as many members, and 0.48 in one with a fifth fewer.

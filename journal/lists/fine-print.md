@@ -296,7 +296,7 @@ They are in the words of the manual at `3076dd0d`, and held there. Where a later
 - In a training run, members also check the owners. They hold secretly drawn chunks of the result against their own values, and the conductor adds up their sketches of 16 more, and of one in each slice.
   If either check fails, other owners compute those slices again.
 - Parts that must go again: Until *D*/8 before the hard end, while their member is not behind the pace that *D* asks. It can be up to 4.5 s ahead
-- A download, once three have the result on disk: *D* + 1.5 s, unless slices moved or the round was retried late. In a pipeline, not at all once every stage lacks only 15% of them, and no owner's.
+- A download, once three have the result on disk: *D* + 1.5 s, unless slices moved or the round was retried late.
 - A slow disk, beside one that is done: *D*, and 2 s or *D*/8 from when it had the result
 - A download, while fewer have: *D*. If most members lack the result and no archive has it, as below.
 - An archive's copy, with fewer than three disks: *D*, or *D*/2 from when the result was made, or a step's time if the next plan can do without. Then the step aborts.
