@@ -190,6 +190,19 @@ Seed 7 [never began](bugs/a-run-with-churn-never-begins.md). The other four had 
 | 5 | 10.4 | 24 | 1.92 |
 | 6 | 8.8 | 14 | 1.69 |
 
+## In turn with the release
+
+`3a963ff8` and `d246d0b2` ran in turn, three times each, on a machine of 32 cores whose host withheld up to 11%. Each ran under its own lab, with at most 0.55% late packets and no abort.
+The pipelines were not judged, and ended before the death of 5%.
+
+| Seconds | `3a963ff8` | `d246d0b2` | Medians |
+| --- | --- | --- | --- |
+| `everyone-160`, the mean of steps 4 to 12 | 7.59, 8.43, 8.37 | 7.57, 7.06, 7.10 | -15% |
+| `real-job-160`, that of steps 4 to 10 | 11.96, 10.10, 9.81 | 9.87, 12.81, 11.94 | **+18%** |
+| `mixed-64`, the mean of four waits | 7.67, 8.58, 7.23 | 8.74, 7.26, 8.00 | +4% |
+
+Only the first is beyond the release's range. **The real job is not shown to be quicker.** An earlier trial of its steps 4 to 9 gave 9.73, 14.03 and 11.28 s for the release, and 11.35, 10.63 and 9.25 with the cautious shedding, so these runs are too short to tell.
+
 ## What models found from outside
 
 | They tested | Finds | What became of them |
@@ -206,6 +219,8 @@ No new tester has tried those seven fixes, the cautious shedding, the placement 
 | `TestAReaderOfWeightsWithoutASeat...` | Its played peer never confirmed a copy, which a command now needs. Mended |
 | `TestTunnelSlowerThanThePathIsLate` | It gave a port back before using it. Mended |
 | `TestTheRealJobPutsOutItsBadVolunteers...`, once, under load | A lying owner had a slice in 20 rounds and was never put out, though every average was right. **Not proved:** [the commit without the last downloads](1150-the-end-of-a-step.md) leaves a member out of the owners' check, so it is undone. The runs of `80951d20` had it |
+| `TestALastStateThatNobodyHasSaved...`, once, with 200 tasks on 32 cores | **Not traced.** `status` never said that no peer was there, and the test does not print what it did say. Three more runs passed. It had failed so loaded before |
+| One Python test, in that run | **Unknown**, as the run was stopped before it had named the test |
 | `TestAShortSoakOnRoughLinesOmitsNobody`, once, with 170 tasks on 32 cores | **Not traced.** One peer was left out of a round |
 | `test_a_skipped_update_is_refused...`, once, at that load | **Not traced.** The faulty peer was refused in two steps, and not in one. Twenty more runs passed |
 | The differential test of a rewind with three open steps, in 2 of 6 starved runs | In the one log that was kept, its start took all its patience. It has not had its 30 runs |
