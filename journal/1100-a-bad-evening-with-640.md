@@ -20,14 +20,14 @@ Each is one run, and means are from step 4 on. The hosts withheld up to 74% of s
 | | With [a third open step](1140-a-third-open-step.md), unjudged | 15 | 13.3 | 22 | 99% | 3.6% |
 | | With [one clock](1110-one-clock.md), the first shedding, and [rounds before parcels](1150-the-end-of-a-step.md) | 52 | 12.3 | 40 | 100% | 2.2% |
 | | With [cautious shedding](1121-who-ends-first.md) and [earlier fences](1131-what-a-repair-waits-for.md), unjudged | 52 | 12.9 | 27 | | 3.7% |
-| | **`80951d20`** | 52 | **12.2** | 22 | 100% | 2.5% |
+| | **`80951d20`** | 52 | **12.2** | 21 | 100% | 2.5% |
 | `everyone-640`; the aim is 8.2 s | With cautious shedding, unjudged | 48 | 13.1 | 52 | | 5.6% |
 | | **`80951d20`** | 48 | **9.6** | 15 | 100% | 2.3% |
 | `real-job-640`; the aim is 10.2 s | `6405d6a1` | 32 | 15.0 | 24 | 20% | 1.3% |
 | | With the first shedding, and rounds before parcels | 32 | 15.7 | 26 | 20% | 1.1% |
 | | **`80951d20`** | 32 | **13.0** | 23 | 20% | 3.4% |
 
-In the judged runs no step aborted, every average was right, and no promise was broken. With the faults, the limit is 4.98 s for `everyone-640` and 6.36 for the real job, which took 1.94 and 2.05 times that.
+In the judged runs no step aborted, every average was right, and no promise was broken. With the faults, the limit is 5.16 s for the bad evening, 4.98 for `everyone-640` and 6.36 for the real job. They took **2.36**, 1.94 and **2.05** times that.
 Since `aeee32bc` the lab's trainer keeps its state when it yields, as the real ones do. That raises the bad evening's share at work, and is no gain of the product's.
 
 **Three runs failed.** On hosts that starved their leaders, `real-job-640` with a third step had no commit after 105 s, and `everyone-640` on `6405d6a1` took 80 s a step and aborted its third. The run that was to follow that one on the same machines never began, as its predecessor had not ended.
